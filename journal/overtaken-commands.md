@@ -15,10 +15,10 @@ An operator who goes on runs another command, so we look for that.
 | command | what overtakes it | what it names |
 |---|---|---|
 | `rm`, `rm --purge`, `put`, `revert` | a version of the shard that is no agent's | the shard's version |
-| `import` | with `--force`, the same. Also another import's note, which a batch with unchanged files leaves for its folder | the shards' versions |
+| `import` | with `--force`, the same. Also another import's note, which each unchanged file leaves for its folder | the shards' versions |
 | `cluster set` | any change of the settings or nodes, or a `cluster set` that changed nothing | the rules' version, and the map's `Affirmed` |
 | `cluster drain` | the same | the node's count of drains |
-| `trash purge`, `revert --session` | nothing. They leave what came after their date, and say so | entries and versions |
+| `trash purge`, `revert --session` | nothing. They leave what may have come after their date, and exit 1 | entries and versions |
 
 On three real nodes we ran seven commands at a paused node and at one that lagged by 350 ms, each with a later command elsewhere. Before, 10 of the 14 undid it. Now none does.
 

@@ -105,8 +105,7 @@ versions gives way, and backups keep what they have.`,
 			purged, spared = purged+len(ids)-answer.Spared, spared+answer.Spared
 		}
 		if spared > 0 {
-			_, err = fmt.Fprintf(cmd.OutOrStdout(), "Purged %s, and left %d that came after the command had begun.\n", count(purged, "version"), spared)
-			return err
+			return fmt.Errorf("it purged %s, and left %d that may have come after the command had begun: run it again for the rest", count(purged, "version"), spared)
 		}
 		_, err = fmt.Fprintf(cmd.OutOrStdout(), "Purged %s.\n", amountOf(entries))
 		return err

@@ -43,6 +43,8 @@ func (s *shardRevert) action() string {
 		return "none: it is as it was"
 	case s.State == operator.UndoOvertaken:
 		return fmt.Sprintf("LEAVE: changed by %s at version %d", plain(s.By), s.Version)
+	case s.State == operator.UndoTooRecent:
+		return "LEAVE: its change may have come after this command had begun"
 	case s.State == operator.UndoGone:
 		return fmt.Sprintf("LEAVE: version %d is no longer kept", s.target())
 	case s.State == operator.UndoInvalid:
@@ -86,6 +88,9 @@ func (r *sessionRevert) report(out io.Writer, planned []*shardRevert) error {
 		text += fmt.Sprintf("\nPut the session's version of %s in the trash, until it is purged: see readgate trash list.", count(len(trashed), "shard"))
 	}
 	_, err := fmt.Fprintln(out, text)
+	if recent := inState(r.shards, operator.UndoTooRecent); len(recent) > 0 {
+		return fmt.Errorf("%s may have changed after the command had begun: run it again to revert the rest", count(len(recent), "shard"))
+	}
 	if gone := inState(r.shards, operator.UndoGone); len(gone) > 0 {
 		return fmt.Errorf("%s could not be reverted, for want of the earlier version: take that from a backup", count(len(gone), "shard"))
 	}

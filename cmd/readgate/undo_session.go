@@ -51,7 +51,7 @@ type shardRevert struct {
 const undoHeld operator.UndoState = "held"
 
 // leftStates are those in which the session's changes stand.
-var leftStates = []operator.UndoState{operator.UndoOvertaken, operator.UndoGone, operator.UndoInvalid, operator.UndoTooLarge, undoHeld}
+var leftStates = []operator.UndoState{operator.UndoOvertaken, operator.UndoTooRecent, operator.UndoGone, operator.UndoInvalid, operator.UndoTooLarge, undoHeld}
 
 func newSessionRevert(cmd *cobra.Command) *sessionRevert {
 	r, f := &sessionRevert{cmd: cmd}, cmd.Flags()

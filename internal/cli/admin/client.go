@@ -128,8 +128,7 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	if c.key != "" {
 		req.Header.Set(operator.CommandKeyHeader, c.key)
 	}
-	c.command.date(req.Header)
-	resp, err := c.http.Do(req)
+	resp, err := c.http.Do(c.command.dated(req))
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", req.URL.Host, withoutURL(err))
 	}

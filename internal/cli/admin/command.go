@@ -3,13 +3,13 @@ package admin
 import (
 	"crypto/rand"
 	"net/http"
+	"net/http/httptrace"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"readgate/internal/server/adminapi"
-	"readgate/internal/server/operator"
 )
 
 // A command is what ties some requests together, so that a node dates them all by the first.
@@ -27,14 +27,19 @@ func (c *Client) ForCommand() *Client {
 	return &other
 }
 
-// date describes the command in a request's header. It may be called on nil, as may hear.
-func (c *command) date(request http.Header) {
+// dated returns a request that will describe the command once it has a connection, which may take long. It may be called on nil, as may hear.
+func (c *command) dated(r *http.Request) *http.Request {
 	if c == nil {
-		return
+		return r
 	}
+	c.date(r.Header)
+	return r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.date(r.Header) }}))
+}
+
+func (c *command) date(request http.Header) {
 	// The monotonic clock stands still while a laptop sleeps, and the other can be set back.
 	age := max(time.Since(c.began()), time.Since(c.began().Round(0)))
-	request.Set(operator.CommandIDHeader, c.id)
+	request.Set(adminapi.CommandIDHeader, c.id)
 	request.Set(adminapi.CommandAgeHeader, strconv.FormatInt(age.Milliseconds(), 10))
 	if since := c.heldSince.Load(); since != nil {
 		request.Set(adminapi.HeldSinceHeader, *since)

@@ -70,7 +70,8 @@ func (s *Router) Patterns() []string { return s.patterns }
 
 // An arrival is how a request came.
 type arrival struct {
-	caller *api.Caller
+	caller       *api.Caller
+	commandBegan time.Time
 	// hungUp may be called from any goroutine, unlike the caller's.
 	hungUp func() bool
 	// lostTouch is Router.LostTouchSince.
@@ -204,10 +205,14 @@ func CheckDate(r *http.Request, changed func(*http.Request, Date) (bool, error))
 	return a.checkUnchanged(r, changed)
 }
 
-// ResetRequest returns one that has a request's date, client and right.
+// ResetRequest returns one that has a request's client and right, and its command's date.
 func ResetRequest(r *http.Request) gateway.ResetRequest {
 	c := arrivalOf(r).caller
-	return gateway.ResetRequest{Arrived: c.Arrived, Arrival: c.Arrival, Quiet: c.Quiet, HungUp: wanted.Ended(r.Context()), Right: access.GrantOf(r.Context())}
+	reset := gateway.ResetRequest{Arrived: c.Arrived, Arrival: c.Arrival, Quiet: c.Quiet, HungUp: wanted.Ended(r.Context()), Right: access.GrantOf(r.Context())}
+	if began := commandBegan(r); !began.IsZero() && c.Arrived.Sub(began) > maxPrompt {
+		reset.Arrived, reset.Arrival = began, nil
+	}
+	return reset
 }
 
 func withArrival(ctx context.Context, a *arrival) context.Context {

@@ -1,11 +1,14 @@
 package adminapi
 
 import (
+	"crypto/sha256"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"readgate"
+	"readgate/internal/base/recent"
 )
 
 // A command need not be held up to be given up. At a node that merely lags it is slow, and no node can tell that from a cluster
@@ -15,6 +18,35 @@ import (
 // CommandAgeHeader has the milliseconds since a command sent its first request. A request without it is a command of its own.
 const CommandAgeHeader = "Command-Age"
 
+// CommandIDHeader has the same text in all requests of a command, and in no other's.
+const CommandIDHeader = "Command-Id"
+
+// commands has the earliest date that each has shown. A request's age lacks the time for which the network has held it.
+type commands struct {
+	mu    sync.Mutex
+	began recent.Map[[sha256.Size]byte, time.Time]
+}
+
+// date returns when the first byte of a request's command came. That is long ago if all that is known is that it has been held up.
+func (all *commands) date(header http.Header, arrived time.Time) time.Time {
+	age, given := commandAgeIn(header)
+	if !given && heldSinceIn(header) != nil {
+		return time.Time{}
+	}
+	began, id := arrived.Add(-age), header.Get(CommandIDHeader)
+	if id == "" {
+		return began
+	}
+	key := sha256.Sum256([]byte(id))
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if earlier, isKnown := all.began.Get(key); isKnown && earlier.Before(began) {
+		began = earlier
+	}
+	all.began.Put(key, began)
+	return began
+}
+
 func commandAgeIn(header http.Header) (age time.Duration, given bool) {
 	millis, err := strconv.ParseUint(header.Get(CommandAgeHeader), 10, 40)
 	if err != nil {
@@ -23,17 +55,10 @@ func commandAgeIn(header http.Header) (age time.Duration, given bool) {
 	return time.Duration(millis) * time.Millisecond, true
 }
 
-// commandBegan returns when the first byte of a request's command came. That is long ago if all that is known is that it has been held up.
-func commandBegan(r *http.Request) time.Time {
-	age, given := commandAgeIn(r.Header)
-	if !given && heldSinceIn(r.Header) != nil {
-		return time.Time{}
-	}
-	return arrivalOf(r).caller.Arrived.Add(-age)
-}
+func commandBegan(r *http.Request) time.Time { return arrivalOf(r).commandBegan }
 
 // SlowSince returns the date of a request's command, and whether that has taken long enough to have been given up.
-// The date may be too early, unless the node has had an answer from the leader since the request came.
+// Its position may be too early, above all at a node that lags. So what came after it is in doubt, and is not known to be later.
 func SlowSince(r *http.Request) (since Date, slow bool) {
 	a := arrivalOf(r)
 	since.Time = commandBegan(r)

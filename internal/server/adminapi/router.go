@@ -41,6 +41,7 @@ type Router struct {
 	forLaunchers []string // some of those
 	forPeople    []string // the same
 	bases        map[string]Basis
+	commands     commands
 	caughtUp     atomic.Bool // since the node started
 
 	// MostAreTroubled and KeepsAgentsOff, if they are set before Serve, are those of the node's monitor.
@@ -107,7 +108,7 @@ func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
 	if p != nil {
 		return p
 	}
-	came.heldSince = heldSinceIn(r.Header)
+	came.heldSince, came.commandBegan = heldSinceIn(r.Header), s.commands.date(r.Header, x.Caller.Arrived)
 	_, pattern := s.mux.Handler(r)
 	if pattern == "" {
 		x.Event.Kind = edge.KindOther

@@ -42,7 +42,7 @@ func batchOf(t *testing.T, shard, text string) string {
 
 // asCommand returns the headers of a request of a command that has an age.
 func asCommand(id string, age time.Duration) string {
-	return fmt.Sprintf("%s\r\n%s: %s\r\n%s: %s\r\n%s: %d", asAdmin, operator.CommandIDHeader, id, operator.CommandKeyHeader, rand.Text(), adminapi.CommandAgeHeader, age.Milliseconds())
+	return fmt.Sprintf("%s\r\n%s: %s\r\n%s: %s\r\n%s: %d", asAdmin, adminapi.CommandIDHeader, id, operator.CommandKeyHeader, rand.Text(), adminapi.CommandAgeHeader, age.Milliseconds())
 }
 
 func TestAPurgeAtALaggingNodeErasesNoLaterText(t *testing.T) {
@@ -204,5 +204,44 @@ func TestAForcedImportOfABusyShardGetsThroughAtALaggingNode(t *testing.T) {
 			time.Sleep(250 * time.Millisecond)
 		}
 		equal(t, "the import's status", answerOn(t, sent).status, http.StatusOK)
+	})
+}
+
+func TestARequestThatTheNetworkHasHeldIsAsOldAsItsCommandsFirst(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, _ int, _ func()) {
+		s := pipeNode(t, c.Nodes[leader], 0)
+		s.do(forcedImport, batchOf(t, "notes", "draft"), asCommand("first", 0)).ok()
+		time.Sleep(2 * time.Second)
+		s.do(forcedImport, batchOf(t, "plan", "corrected"), asCommand("second", 0)).ok()
+		time.Sleep(time.Second)
+		equal(t, "the status", s.do(forcedImport, batchOf(t, "plan", "draft"), asCommand("first", 10*time.Millisecond)).status, http.StatusPreconditionFailed)
+	})
+}
+
+func TestAResetEndsNoReadFromAfterItsCommandBegan(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, _ int, _ func()) {
+		s := pipeNode(t, c.Nodes[leader], 0)
+		const plan = operator.ShardPath + "?name=plan"
+		s.do("PUT "+plan, "1", asAdmin).ok()
+		s.do("GET /s/a/v1/shards/earlier", "", asAdmin)
+		time.Sleep(5 * time.Second)
+		s.do("GET /s/a/v1/shards/plan", "", asAdmin).ok()
+		s.do("PUT "+plan, "2", asAdmin).ok()
+		time.Sleep(time.Second)
+		s.do("DELETE "+operator.SessionPath+"?name=a", "", asCommand("reset", 3*time.Second))
+		equal(t, "the stale commit's status", s.do("PUT /s/a/v1/shards/out", "x", asAdmin).status, http.StatusConflict)
+	})
+}
+
+func TestAnImportOfAnUnchangedFileOvertakesNoneIntoAnotherFolder(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, _ int, _ func()) {
+		s := pipeNode(t, c.Nodes[leader], 0)
+		for _, shard := range []string{"README.md", "docs/same"} {
+			s.do(forcedImport, batchOf(t, shard, "same"), asAdmin).ok()
+		}
+		time.Sleep(time.Minute)
+		s.do(forcedImport, batchOf(t, "README.md", "same"), asCommand("job", 0)).ok()
+		s.do(forcedImport, batchOf(t, "docs/plan", "new"), asCommand("long", 10*time.Second)).ok()
+		s.do(forcedImport, batchOf(t, "docs/same", "same"), asCommand("long", 10*time.Second)).ok()
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 
 	"readgate"
@@ -11,10 +12,7 @@ import (
 )
 
 // An import does not write a shard that is like its file. But that too may be meant to overrule an import that hangs.
-// So such a batch leaves a note for the folder that has all its shards, which says whose it is.
-
-// CommandIDHeader has the same text in all requests of a command, and in no other's.
-const CommandIDHeader = "Command-Id"
+// So it leaves a note for that shard's folder, which says whose it is.
 
 func noteShard(folder string) string {
 	if folder == "" {
@@ -26,37 +24,38 @@ func noteShard(folder string) string {
 
 // commandOf returns what a request's notes say.
 func commandOf(r *http.Request) string {
-	return fmt.Sprintf("%x", sha256.Sum256([]byte(r.Header.Get(CommandIDHeader))))
+	return fmt.Sprintf("%x", sha256.Sum256([]byte(r.Header.Get(adminapi.CommandIDHeader))))
 }
 
-// parentOf returns the folder that a shard or folder is in.
-func parentOf(name string) string {
-	return name[:strings.LastIndexByte(strings.TrimSuffix(name, "/"), '/')+1]
-}
-
-// noteOf returns the note for a batch of shards.
-func noteOf(r *http.Request, shards []string) readgate.Write {
-	folder := ""
+// notesFor returns those of some shards' folders.
+func notesFor(shards []string) []string {
+	notes := make([]string, len(shards))
 	for i, shard := range shards {
-		if i == 0 {
-			folder = parentOf(shard)
-		}
-		for !strings.HasPrefix(shard, folder) {
-			folder = parentOf(folder)
-		}
+		notes[i] = noteShard(shard[:strings.LastIndexByte(shard, '/')+1])
 	}
-	return readgate.Write{Shard: noteShard(folder), Content: []byte(commandOf(r))}
+	slices.Sort(notes)
+	return slices.Compact(notes)
 }
 
-// confirmed reports whether another command has left a note since a date, for a folder that has one of some shards.
-func (o bases) confirmed(r *http.Request, since adminapi.Date, shards []string) (bool, error) {
-	seen, notes := map[string]bool{}, []string(nil)
-	for _, shard := range shards {
-		for folder := parentOf(shard); !seen[folder]; folder = parentOf(folder) {
-			seen[folder], notes = true, append(notes, noteShard(folder))
-		}
+// withNotes adds to a batch's writes a note for each of its other shards. An empty batch gets one too.
+func withNotes(r *http.Request, writes []readgate.Write, shards []string) []readgate.Write {
+	written := map[string]bool{}
+	for _, w := range writes {
+		written[w.Shard] = true
 	}
-	return anyOf(notes, func(note string) (bool, error) {
+	notes := notesFor(slices.DeleteFunc(slices.Clone(shards), func(shard string) bool { return written[shard] }))
+	if len(shards) == 0 {
+		notes = []string{noteShard("/")} // which is no shard's folder
+	}
+	for _, note := range notes {
+		writes = append(writes, readgate.Write{Shard: note, Content: []byte(commandOf(r))})
+	}
+	return writes
+}
+
+// confirmed reports whether another command has left a note since a date, for the folder of one of some shards.
+func (o bases) confirmed(r *http.Request, since adminapi.Date, shards []string) (bool, error) {
+	return anyOf(notesFor(shards), func(note string) (bool, error) {
 		doc, err := o.Peek(r.Context(), note, 0)
 		return doc.Exists && doc.Version > since.Position && string(doc.Content) != commandOf(r), err
 	})

@@ -20,11 +20,12 @@ type UndoState string
 const (
 	UndoPossible  UndoState = "possible"
 	UndoDone      UndoState = "done"
-	UndoNeedless  UndoState = "needless"  // the shard is as it was before them
-	UndoOvertaken UndoState = "overtaken" // it has been changed since
-	UndoGone      UndoState = "gone"      // the version before them is no longer kept
-	UndoInvalid   UndoState = "invalid"   // the cluster does not allow that version's format
-	UndoTooLarge  UndoState = "too_large" // the shards that go back together are too much for one commit, which only a POST finds out
+	UndoNeedless  UndoState = "needless"   // the shard is as it was before them
+	UndoOvertaken UndoState = "overtaken"  // it has been changed since
+	UndoTooRecent UndoState = "too_recent" // they may have come after a slow command had begun
+	UndoGone      UndoState = "gone"       // the version before them is no longer kept
+	UndoInvalid   UndoState = "invalid"    // the cluster does not allow that version's format
+	UndoTooLarge  UndoState = "too_large"  // the shards that go back together are too much for one commit, which only a POST finds out
 )
 
 // An Undo is the answer to a request to take a shard from one version back to an earlier one.
@@ -101,10 +102,8 @@ func (o *routes) undoTogether(r *http.Request, steps []UndoStep, dryRun bool) ([
 			if err != nil {
 				return nil, err
 			}
-			if slow && step.From > since.Position && undo.State == UndoPossible { // the command has found that change too late
-				if undo, err = overtakenUndo(ctx, o, step.Shard); err != nil {
-					return nil, err
-				}
+			if slow && step.From > since.Position && undo.State == UndoPossible {
+				undo.State = UndoTooRecent
 			}
 			if undos[i] = undo; undo.State != UndoPossible {
 				blocked = blocked || undo.State != UndoNeedless
@@ -127,16 +126,6 @@ func (o *routes) undoTogether(r *http.Request, steps []UndoStep, dryRun bool) ([
 			return nil, err
 		} // a shard or a rule has changed since the plan
 	}
-}
-
-// overtakenUndo returns the undo of a shard whose last change stands.
-func overtakenUndo(ctx context.Context, o *routes, shard string) (Undo, error) {
-	undo := Undo{State: UndoOvertaken}
-	latest, err := o.changesAfter(ctx, shard, 0, 1)
-	if len(latest) > 0 {
-		undo.Version, undo.By = latest[0].Version, latest[0].By
-	}
-	return undo, err
 }
 
 func (o *routes) planUndo(ctx context.Context, step UndoStep) (undo Undo, _ readgate.Write, _ error) {

@@ -94,7 +94,7 @@ func (o *routes) purge(r *http.Request) (any, error) {
 // Purged is the answer to a purge of the trash.
 type Purged struct {
 	Written
-	// Spared counts the entries that stay, because they came after the command had begun.
+	// Spared counts the entries that stay, because they may have come after the command had begun.
 	Spared int `json:"spared,omitzero"`
 }
 
