@@ -89,6 +89,7 @@ type sightings struct {
 type sighted struct {
 	heardDoubt
 	shared bool        // other nodes may have been told of it
+	retold bool        // by this node, to all. Its witness tells only a few of its end, so this node passes that on
 	hungUp func() bool // may be nil
 }
 
@@ -149,9 +150,9 @@ func (t *Table) RetellUploads(now time.Time) {
 	defer t.mu.Unlock()
 	var heard []Doubt
 	for all := range t.sightings[Upload].byTag.Values {
-		for _, s := range all {
-			if !s.Dated && s.Sighting.Stage != Over && t.Since(now) < s.FirstByte+KeepSightingsFor {
-				heard = append(heard, s.Doubt)
+		for i := range all {
+			if s := &all[i]; !s.Dated && s.Sighting.Stage != Over && t.Since(now) < s.FirstByte+KeepSightingsFor {
+				s.retold, heard = true, append(heard, s.Doubt)
 			}
 		}
 	}
@@ -177,7 +178,10 @@ func (t *Table) enterSighting(s sighted) {
 		if !s.Dated && s.Sighting == all[i].Sighting {
 			s.Witness = all[i].Witness // a node that retells it is none, and its answer to a roll call would void it
 		}
-		s.shared = s.shared || all[i].shared
+		s.shared, s.retold = s.shared || all[i].shared, all[i].retold
+		if s.retold && s.Sighting.Stage > max(Stopped, all[i].Sighting.Stage) {
+			addNews(t, &t.news.Notices, s.Doubt)
+		}
 		isNews = isNews || s.shared && s.Sighting.Stage != all[i].Sighting.Stage
 	}
 	all = slices.DeleteFunc(all, func(old sighted) bool { return old.isSightingOf(&s.Doubt) || old.until <= now })

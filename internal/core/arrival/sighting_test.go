@@ -43,3 +43,27 @@ func TestTheLatestWordOfASightingHoldsInWhateverOrderItIsHeard(t *testing.T) {
 }
 
 func wordsOf(news News) []Doubt { return append(news.Slow, news.Notices...) }
+
+func TestTheEndOfAnUploadFollowsItsRetelling(t *testing.T) {
+	now, tag := time.Now(), Upload.Tag(1, 2)
+	witness, member, outsider := NewTable(now), NewTable(now), NewTable(now)
+	tell := func(from, to *Table) { to.Hear(now, wordsOf(from.TakeNews(false))...) }
+	witness.Sight(now, tag, Sighting{Kind: Upload, Serial: 1}, nil)
+	witness.Share(tag, Upload, 1)
+	tell(witness, member)
+	member.RetellUploads(now)
+	if tell(member, outsider); len(Latest(outsider.Heard(now, []Tag{tag}))) != 1 {
+		t.Fatal("the upload was not retold")
+	}
+	witness.Sight(now, tag, Sighting{Kind: Upload, Serial: 1, Stage: Over}, nil)
+	tell(witness, member)
+	tell(member, outsider)
+	if left := Latest(outsider.Heard(now, []Tag{tag})); len(left) > 0 {
+		t.Errorf("a node that only heard the retelling still has %+v", left)
+	}
+	outsider.RetellUploads(now)
+	member.Hear(now, outsider.Heard(now, []Tag{tag})...)
+	if again := append(wordsOf(member.TakeNews(false)), wordsOf(outsider.TakeNews(false))...); len(again) > 0 {
+		t.Errorf("the nodes go on telling %+v", again)
+	}
+}
