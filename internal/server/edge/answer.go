@@ -98,6 +98,7 @@ func (x *Exchange) Send(contentType string, body []byte) {
 		x.Answer.Set("Content-Type", contentType)
 		x.Answer.SetNumber("Content-Length", uint64(len(body)))
 	}
+	sendElsewhere(x)
 	askForProof(x)
 	x.Complete(x.Answer.EndHead(), body)
 }

@@ -91,6 +91,9 @@ type Config struct {
 
 // A Server answers agents and operators on behalf of one node.
 type Server struct {
+	// Unfit may be set before Serve. It reports, without waiting, whether agents are better off on another node.
+	Unfit func() bool
+
 	cfg       Config
 	http1     *http1.Server
 	streams   context.Context // ends at Shutdown, for streams, which never finish by themselves

@@ -48,8 +48,12 @@ func (m *Monitor) route() *route {
 // MostAreTroubled is for a node that is troubled itself. It reports whether over half of the nodes that take agents are, and
 // not this one alone. A node that does not answer counts as well, since this one may be cut off.
 func (m *Monitor) MostAreTroubled() bool {
+	m.alike.found.Store(new(time.Now()))
+	return m.mostAreTroubled()
+}
+
+func (m *Monitor) mostAreTroubled() bool {
 	a := &m.alike
-	a.found.Store(new(time.Now()))
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if time.Since(a.asked) >= alikeLasts {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,6 +47,7 @@ type Monitor struct {
 	readers     readers
 	waste       *waste.Ledger
 	alike       alike
+	unfit       atomic.Bool
 	refill      refill
 	stillMillis int64 // see Rates; only Run has it
 }
@@ -123,6 +125,7 @@ func (m *Monitor) Run(ctx context.Context) {
 	var checking sync.WaitGroup
 	defer checking.Wait()
 	checking.Go(func() { m.waste.Run(ctx) })
+	checking.Go(func() { m.watchFitness(ctx) })
 	checking.Go(func() {
 		for wait.For(ctx, time.Second) {
 			m.check(ctx)

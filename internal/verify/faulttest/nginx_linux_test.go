@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
-
-	"readgate/internal/verify/knownbug"
 )
 
 // These tests run packaging/proxies/nginx.conf, with only its addresses changed. Debian keeps nginx off a user's PATH.
@@ -53,7 +51,9 @@ func (c *cluster) lossyRelay(node int, lose *atomic.Int32, after func(http.Respo
 	must(c.t, err)
 	relay := httputil.NewSingleHostReverseProxy(target)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if lose.Add(-1) >= 0 {
+		if r.URL.Path == "/routez" {
+			relay.ServeHTTP(w, r)
+		} else if lose.Add(-1) >= 0 {
 			relay.ServeHTTP(httptest.NewRecorder(), r)
 			panic(http.ErrAbortHandler)
 		} else if !after(w) {
@@ -209,15 +209,51 @@ func TestNginxKeepsNoBodyOrTokenOnItsDisk(t *testing.T) {
 
 func TestNginxLeavesOutANodeThatCannotServe(t *testing.T) {
 	c := clusterFor(t, nginx, "--behind-http-proxy")
-	var asked atomic.Int32
-	cutOff := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		asked.Add(1)
-		w.WriteHeader(http.StatusServiceUnavailable)
-	}))
-	defer cutOff.Close()
-	p := c.startNginx(c.nodes[0].URL, c.nodes[1].URL, cutOff.URL)
-	for range 90 {
-		p.ask("GET", "/healthz", "")
+	for name, fault := range map[string]http.HandlerFunc{
+		"cut off": func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
+		"paused":  func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := *c
+			c.t = t
+			var asked atomic.Int32
+			lost := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if r.URL.Path == "/routez" {
+					fault(w, r)
+				} else {
+					asked.Add(1)
+				}
+			}))
+			defer lost.Close()
+			p := c.startNginx(c.nodes[0].URL, c.nodes[1].URL, lost.URL)
+			for range 90 {
+				p.ask("GET", "/healthz", "")
+			}
+			if asked.Load() >= 15 {
+				t.Errorf("it got %d of 90 requests", asked.Load())
+			}
+		})
 	}
-	knownbug.Open(t, "nginx-keeps-using-lost-node", asked.Load() < 15, "it got %d of 90 requests", asked.Load())
+}
+
+// While the cluster cannot serve, operators still need its nodes, and agents their explanations.
+func TestNginxPassesRequestsOnWhateverComesOfItsChecks(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy")
+	var status atomic.Int32
+	status.Store(http.StatusOK)
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/routez" {
+			w.WriteHeader(int(status.Load()))
+		}
+	}))
+	defer node.Close()
+	p := c.startNginx(node.URL)
+	for _, checked := range []int32{http.StatusForbidden, http.StatusTooManyRequests, http.StatusServiceUnavailable} {
+		status.Store(checked)
+		for range 20 {
+			if a := p.ask("POST", "/mcp", "{}"); a.status != http.StatusOK {
+				t.Fatalf("with checks that get %d, a request got %d %s", checked, a.status, a.body)
+			}
+		}
+	}
 }
