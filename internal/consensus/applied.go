@@ -47,6 +47,8 @@ type applied struct {
 	unobserved []*bundle.Entry
 	windowSize int
 	overheard  overheard
+	watch      sequencer.Watch
+	directory  *cluster.Directory
 
 	// cutPoints are snapshots at which the log could start, oldest first. A
 	// snapshot has no events, so the log must stay until partitions have saved them.
@@ -58,12 +60,15 @@ type applied struct {
 
 func restore(snapshot *pb.Snapshot, cfg *Config) (*applied, error) {
 	at := snapshot.GetMetadata()
-	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), confIndex: at.GetIndex(), windowSize: cfg.WindowSize}
+	a := &applied{index: at.GetIndex(), term: at.GetTerm(), conf: at.GetConfState(), confIndex: at.GetIndex(), windowSize: cfg.WindowSize, directory: cfg.Directory}
 	a.maxPointBytes = int(min(cutPointEveryBytes, cfg.LogBytes/cutPointsPerBudget))
 	if a.index > 0 {
 		if err := a.decode(snapshot.GetData()); err != nil {
 			return nil, err
 		}
+	}
+	if a.watch = sequencer.NewWatch(a.stamp.Position); a.savedWatch != nil {
+		a.watch = *a.savedWatch
 	}
 	a.reclaimWindows()
 	a.timeline.Add(a.stamp)
@@ -98,7 +103,11 @@ func (a *applied) apply(e *pb.Entry, node *raft.RawNode, notBefore time.Duration
 		a.noteGiveUp(before)
 		if batch.Header.Barrier < a.cluster.LostBefore() { // a gateway may know versions that the log has lost
 			a.reclaimWindows()
+			a.watch = sequencer.NewWatch(a.stamp.Position)
 		}
+	}
+	if err := a.watch.Observe(batch); err != nil {
+		return err
 	}
 	a.take(batch)
 	a.copied.add(a.index, batch.Arrears)
@@ -134,6 +143,9 @@ func (a *applied) observe() (err error) {
 // addCutPoint makes room, if need be, by dropping the point whose neighbours are
 // closest, so that those left are spread over the whole log.
 func (a *applied) addCutPoint() {
+	if a.directory.Version() >= 10 {
+		a.savedWatch = &a.watch
+	}
 	a.cutPoints = append(a.cutPoints, snapshotOf(a.index, a.term, a.conf, a.state))
 	if len(a.cutPoints) <= maxCutPoints {
 		return

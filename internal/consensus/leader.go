@@ -78,6 +78,7 @@ func openLeaderState(m *member) *leaderState {
 	//sim:probe leader elected
 	a := m.applied
 	s := sequencer.New(a.stamp.Position, a.lendWindows(), a.sentSets)
+	s.Watch = &a.watch
 	for _, l := range slices.Backward(m.heard.List()) {
 		s.Hear(l)
 	}

@@ -10,6 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/rejoin"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/net/wire"
 	"readgate/internal/storage/raftlog"
 )
@@ -177,12 +178,17 @@ type state struct {
 	stamp    cluster.Stamp
 	cluster  *cluster.Map
 	sentSets event.SentSets
+	// savedWatch is nil at the genesis, and before version 10.
+	savedWatch *sequencer.Watch
 }
 
 func (s *state) Fields(c *wire.Codec) {
 	s.stamp.Fields(c)
 	wire.Optional(c, &s.cluster)
 	s.sentSets.Fields(c)
+	if c.Added(1, s.savedWatch != nil) {
+		wire.Optional(c, &s.savedWatch)
+	}
 }
 
 // decode also takes a snapshot that ends before the count of sent sets. Format 1 wrote those,

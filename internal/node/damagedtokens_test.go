@@ -5,7 +5,6 @@ import (
 	"context"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,11 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/access"
-	"readgate/internal/verify/knownbug"
 )
 
 func TestTheOnlyReplicaOfTheTokensIsMendedFromANodesFiles(t *testing.T) {
@@ -96,41 +93,4 @@ func (s *stage) damageTokens() {
 		}
 	}
 	s.Restart(0)
-}
-
-func TestANodeThatRestartsChecksTokensWhileTheirPartitionIsDown(t *testing.T) {
-	file := filepath.Join(t.TempDir(), "tokens.json")
-	play(t, nodetest.Options{Nodes: 6, Replicas: 1}, func(s *stage) {
-		var holder, leader int
-		for holder == leader { // the only member must outlast the table's only replica
-			s.must(s.Nodes[0].SetDrained(s.t.Context(), cluster.NodeID(holder), true))
-			time.Sleep(time.Minute)
-			m := s.Nodes[0].Map()
-			holder, leader = int(m.Partitions[m.PartitionOf(readgate.ShardID(readgate.SystemShard("tokens")))].Replicas[0]), s.Leader()
-		}
-		via := slices.IndexFunc(s.all(), func(i int) bool { return i != holder && i != leader })
-		start := func() *access.Store {
-			store := access.NewStore(s.Nodes[via].Gateway(), "root")
-			store.KeepIn(file)
-			return store
-		}
-		store := start()
-		_, secret, err := store.Issue(s.t.Context(), access.Grant{Holder: "planners", Read: []string{""}})
-		s.must(err)
-		check := func() error {
-			time.Sleep(2 * access.MaxTableAge)
-			ctx, cancel := context.WithTimeout(s.t.Context(), 4*time.Second)
-			defer cancel()
-			_, err := store.Authenticate(ctx, secret, time.Now())
-			return err
-		}
-		s.must(check())
-		s.Crash(holder)
-		s.must(check())
-		s.Stop(via)
-		s.Restart(via)
-		store = start()
-		err = check()
-		knownbug.Open(s.t, "restart-needs-tokens-partition", err == nil, "after the restart, a token got: %v", err)
-	})
 }

@@ -37,6 +37,7 @@ const (
 	AwaitsRestore  ReasonCode = "awaits_restore"
 	NoProgress     ReasonCode = "no_progress"
 	LogFull        ReasonCode = "log_full"
+	NoTokens       ReasonCode = "no_tokens"
 	PartitionsDown ReasonCode = "partitions_down"
 	DiskStalled    ReasonCode = "disk_stalled"
 	DiskBehind     ReasonCode = "disk_behind"
@@ -69,14 +70,14 @@ var kinds = map[ReasonCode]struct {
 	logged bool // it is a fault that nothing else logs
 }{
 	NoLeader: {Unserving, false}, NotJoined: {Unserving, false}, AwaitsRestore: {Unserving, false},
-	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, DiskStalled: {Unserving, true},
+	NoProgress: {Unserving, true}, LogFull: {Unserving, true}, NoTokens: {Unserving, true}, DiskStalled: {Unserving, true},
 	DiskBehind: {Unready, false}, DiskFull: {Unready, true}, PartitionLost: {Unready, true}, TombstonesLost: {Unready, true}, BundleAway: {Unready, true},
 	NotVoting: {Unready, false}, CatchingUp: {Unready, false},
 	OutOfRoom: {Notable, true}, Slow: {Notable, true}, PartitionsDown: {Notable, true}, WitnessDown: {Notable, false}, Wiping: {Notable, false}, InQuarantine: {Notable, false},
 }
 
 // SharedReasons are those that may be the whole cluster's, and then give agents no cause to move.
-var SharedReasons = []ReasonCode{NoLeader, NoProgress, LogFull}
+var SharedReasons = []ReasonCode{NoLeader, NoProgress, LogFull, NoTokens}
 
 // ReasonCodes returns all the codes.
 func ReasonCodes() []ReasonCode { return slices.Sorted(maps.Keys(kinds)) }
@@ -170,6 +171,8 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	add(m.Settings.Awaits != 0, AwaitsRestore, "The cluster is waiting for readgate restore.")
 	add(led && !progresses, NoProgress, "Node %d has a leader, but the log is not moving: most members are down, stalled or very slow.", id)
 	add(n.peer.LogFull(), LogFull, "The log is at twice --log-budget, so reads and commits are refused until a majority of each partition's replicas has saved it. Silent nodes: %v.", n.peer.Silent())
+	lacksTokens := n.tokens.lacks.Load()
+	add(led && progresses && lacksTokens != nil && (*lacksTokens)(), NoTokens, "Node %d can get no current table of tokens, so issued tokens get 503. Silent nodes: %v.", id, n.peer.Silent())
 
 	add(n.store.LowDisk(), DiskFull, "The disk of node %d is nearly full, so it takes no more bodies or partitions.", id)
 	add(stalled == 0 && n.log.DiskBehind(), DiskBehind, "The disk of node %d is not keeping up with the log.", id)

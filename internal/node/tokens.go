@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -9,7 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"readgate"
 	"readgate/internal/core/cluster"
+	"readgate/internal/gateway"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
 )
@@ -18,6 +21,8 @@ import (
 
 const (
 	refreshTimeout = time.Second
+	// mostConsulted bounds the nodes that one call of ConsultInTurn asks.
+	mostConsulted = 16
 
 	errNewerMap rpc.Error = "the node has a newer map, which may list nodes that were not asked"
 )
@@ -25,6 +30,7 @@ const (
 type tokenCopies struct {
 	refresh       atomic.Pointer[func(context.Context) error]
 	consultations errands
+	lacks         atomic.Pointer[func() bool]
 }
 
 // A refreshCall has the epoch of the map whose nodes are being asked.
@@ -100,3 +106,30 @@ func (n *Node) Consult(ctx context.Context, question []byte) (answers [][]byte, 
 	calls.Wait()
 	return answers, m != nil && !slices.ContainsFunc(m.Nodes, func(peer cluster.Node) bool { return peer.MemberID != 0 && !answered[peer.ID] })
 }
+
+// TokenPeers is a node as its store of tokens needs it.
+type TokenPeers struct{ *Node }
+
+// ConsultInTurn puts a question to some of the nodes that are not silent, until an answer is enough.
+func (n TokenPeers) ConsultInTurn(ctx context.Context, question func() []byte, enough func(answer []byte) bool) {
+	m, silent := n.directory.Map(), n.peer.Silent()
+	if m == nil {
+		return
+	}
+	others := slices.DeleteFunc(slices.Clone(m.Nodes), func(o cluster.Node) bool { return o.ID == n.cfg.ID || slices.Contains(silent, o.ID) })
+	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	for _, other := range others[:min(len(others), mostConsulted)] {
+		var answer opaque
+		if n.endpoint.Call(ctx, refreshTimeout, other.Address, rpc.Consult, new(opaque(question())), &answer) == nil && enough(answer) {
+			return
+		}
+	}
+}
+
+// Confirm is gateway.Confirm.
+func (n TokenPeers) Confirm(ctx context.Context, shard string, version, asOf readgate.Position) (readgate.Position, bool, error) {
+	return gateway.Confirm(ctx, n.Gateway(), shard, version, asOf)
+}
+
+// OnLacksTokens sets what gives the node the reason NoTokens.
+func (n TokenPeers) OnLacksTokens(lacks func() bool) { n.tokens.lacks.Store(&lacks) }

@@ -10,6 +10,7 @@ package bundle
 
 import (
 	"bytes"
+	"encoding/binary"
 	"time"
 
 	"readgate"
@@ -79,6 +80,20 @@ func (r *Ruled) Writes(visit func(Tag, readgate.Position)) error {
 		}
 	}
 	return list.Finish()
+}
+
+// LastWrite returns the position of the last write of a tag, or 0. It is quick if there is none.
+func (r *Ruled) LastWrite(tag Tag) (last readgate.Position, err error) {
+	var head [8]byte
+	if binary.BigEndian.PutUint64(head[:], tag.Head); !bytes.Contains(r.writes, head[:]) {
+		return 0, nil
+	}
+	err = r.Writes(func(written Tag, at readgate.Position) {
+		if written == tag {
+			last = at
+		}
+	})
+	return last, err
 }
 
 type write struct {

@@ -33,6 +33,8 @@ type Sequencer struct {
 	*Windows
 	// Register must be set before a commit comes that has Doubts.
 	Register *register.Register
+	// Watch may be set, to one that goes on observing the committed log.
+	Watch *Watch
 
 	keys     *plainWindow
 	revoked  *plainWindow // tokens
@@ -111,7 +113,10 @@ func (s *Sequencer) decide(o *claims, r *Result, ruling *bundle.Ruling) {
 	case o.reads:
 		if r.Version = s.writes.last(o.read.tag); r.Version == 0 && o.read.asOf < s.writes.horizon {
 			//sim:probe read older than the window
-			r.Status = Moved
+			var known bool
+			if r.Version, known = s.Watch.tell(o.read, s.writes.horizon); !known {
+				r.Status = Moved
+			}
 		}
 	case c != nil && c.writesAfter != 0:
 		r.Writes = s.recent.tell(c.writesAfter, s.position)

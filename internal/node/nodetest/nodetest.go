@@ -201,3 +201,6 @@ func (c *Cluster) Leader() int {
 	}
 	return -1
 }
+
+// TokenPeers returns a node as its store of tokens needs it.
+func (c *Cluster) TokenPeers(i int) node.TokenPeers { return node.TokenPeers{Node: c.Nodes[i]} }

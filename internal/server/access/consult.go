@@ -16,6 +16,9 @@ type question struct {
 	issued  bool
 	edition readgate.Position
 	keys    []sealingKey
+	// copyOf, less one, is an index of heldShards. A copy of that is wanted, from after a position. It needs version 10.
+	copyOf int
+	after  readgate.Position
 }
 
 func (q *question) Fields(c *wire.Codec) {
@@ -23,16 +26,24 @@ func (q *question) Fields(c *wire.Codec) {
 	c.Bool(&q.issued)
 	wire.Int(c, &q.edition)
 	wire.Slice(c, &q.keys)
+	if c.Added(1, q.copyOf != 0) {
+		wire.Int(c, &q.copyOf)
+		wire.Int(c, &q.after)
+	}
 }
 
 type answer struct {
 	ended bool
 	keys  []sealingKey
+	copy  shardCopy
 }
 
 func (a *answer) Fields(c *wire.Codec) {
 	c.Bool(&a.ended)
 	wire.Slice(c, &a.keys)
+	if c.Added(1, a.copy.asOf != 0) {
+		a.copy.Fields(c)
+	}
 }
 
 // consult returns the peers' answers, and whether every member's is among them.
@@ -56,6 +67,9 @@ func (s *Store) answer(encoded []byte) ([]byte, error) {
 	var q question
 	if err := wire.Unmarshal(encoded, &q); err != nil {
 		return nil, err
+	}
+	if q.copyOf != 0 {
+		return wire.Marshal(new(s.copies.copyFor(&q))), nil
 	}
 	if q.token != (digest{}) {
 		return wire.Marshal(&answer{ended: s.knowsEnded(&q)}), nil

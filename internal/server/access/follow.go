@@ -45,8 +45,17 @@ func (s *Store) lastCopy() *snapshot {
 	return cached
 }
 
-// Follow keeps the copy of the table fresh until ctx ends, even if no request uses it.
+// Follow keeps the copy of the table fresh until ctx ends, even if no request uses it. It is for a node that needs tokens.
 func (s *Store) Follow(ctx context.Context) {
+	if s.peers != nil {
+		s.peers.OnLacksTokens(func() bool {
+			return s.copies.held[heldTable].stranded.Load() && s.cache.Load().age(time.Now()) >= MaxTableAge
+		})
+	}
+	follow(ctx, s)
+}
+
+func follow(ctx context.Context, s *Store) {
 	var issuers sync.WaitGroup
 	defer issuers.Wait()
 	issuers.Go(func() { s.jwts.followIssuers(ctx) })
@@ -79,5 +88,5 @@ func (s *Store) FollowOnceUsed(ctx context.Context) {
 			return
 		}
 	}
-	s.Follow(ctx)
+	follow(ctx, s)
 }

@@ -28,7 +28,7 @@ func (f *fleet) copiedStore(node int, modified time.Time) *access.Store {
 	}
 	s := access.NewStore(&cluster{down: true}, "root")
 	s.KeepIn(file)
-	s.Join(f.Nodes[node])
+	s.Join(f.TokenPeers(node))
 	return s
 }
 
@@ -37,7 +37,7 @@ func TestTheTimesOfFilesDoNotSayWhichTableIsLater(t *testing.T) {
 		issuer := f.store(0, "root")
 		token, revoked := issue(t, issuer, "a")
 		saveTable(t, f.store(1, "root"))
-		access.NewStore(f.Nodes[1].Gateway(), "root").Join(f.Nodes[1]) // so that its file stays as it is
+		access.NewStore(f.Nodes[1].Gateway(), "root").Join(f.TokenPeers(1)) // so that its file stays as it is
 		must(t, issuer.Revoke(t.Context(), token.ID))
 		_, good := issue(t, issuer, "b")
 		saveTable(t, issuer)

@@ -12,7 +12,7 @@ import (
 // is therefore read as a new version, in which every token is suspended. The next change of the table stores that.
 // If some node had to write it first, a revoked token would work until then.
 func (s *Store) latestTable(ctx context.Context) (readgate.Document, readgate.Position, error) {
-	doc, at, err := s.shards.Latest(ctx, tableShard)
+	doc, at, err := s.copies.latest(ctx, heldTable)
 	if lostBefore := s.shards.LostBefore(); err == nil && doc.Exists && doc.Version < lostBefore {
 		table := []readgate.Write{{Shard: tableShard, Content: doc.Content}}
 		err = SuspendTokens(table)

@@ -16,7 +16,7 @@ func TestARevocationReachesANodeThatHasJustStarted(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
 		storeOn := func(n *node.Node) *access.Store {
 			s := access.NewStore(n.Gateway(), "")
-			s.Join(n)
+			s.Join(node.TokenPeers{Node: n})
 			return s
 		}
 		revoker := storeOn(c.Nodes[0])

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"bytes"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -12,6 +13,8 @@ import (
 
 const signersSuffix, timeSuffix = ".signers", ".time"
 
+type heldVersions [len(heldShards)]readgate.Position
+
 // A tableFile has the node's last copy of the table, for a start without a quorum. Its time is the copy's asOf, to within a minute.
 // Copying a directory may make that later, so it is also written in a file beside it.
 type tableFile struct {
@@ -19,19 +22,21 @@ type tableFile struct {
 	name    string
 	version readgate.Position
 	asOf    time.Time
+	held    heldVersions // as last saved
 
-	// signers is what this node last wrote to that shard, and savedSigners what its file has; see mend.go.
+	// signers is what this node last had of that shard, and savedSigners what its file has; see mend.go.
 	signers      atomic.Pointer[[]byte]
 	savedSigners *[]byte
 }
 
 // KeepIn has the store go on from the copy in a file, and keep its copies there. Call it before any request.
 func (s *Store) KeepIn(file string) {
+	var signers []byte
 	if s.file.name = file; file != "" {
 		s.keyring.keepIn(file + ".keys")
 		if content, err := os.ReadFile(file + signersSuffix); err == nil {
 			s.file.signers.Store(&content)
-			s.file.savedSigners = &content
+			s.file.savedSigners, signers = &content, content
 			s.doubted.Store(true)
 		}
 	}
@@ -45,6 +50,7 @@ func (s *Store) KeepIn(file string) {
 			asOf = info.ModTime()
 		}
 		s.saved.Store(&snapshot{asOf: asOf, content: content, index: index})
+		s.copies.load([...][]byte{content, signers})
 	}
 }
 
@@ -64,13 +70,20 @@ func (s *Store) save() error {
 		f.version, f.asOf = cached.version, time.Time{}
 	}
 	f.saveSigners()
-	if cached.asOf.Sub(f.asOf) > time.Minute {
+	due := cached.asOf.Sub(f.asOf) > time.Minute
+	if s.copies.save(due); due {
 		f.asOf = cached.asOf
 		// It needs no sync: with an earlier time in it, or none, the copy is trusted for no longer than by its own.
 		_ = os.WriteFile(f.name+timeSuffix, cached.asOf.UTC().AppendFormat(nil, time.RFC3339Nano), 0o600)
 		return os.Chtimes(f.name, cached.asOf, cached.asOf)
 	}
 	return nil
+}
+
+func (f *tableFile) keepSigners(content []byte) {
+	if had := f.signers.Load(); had == nil || !bytes.Equal(*had, content) {
+		f.signers.Store(&content)
+	}
 }
 
 // saveSigners leaves a failure to the next call, since no answer rests on that file.

@@ -12,7 +12,7 @@ import (
 )
 
 func TestTheSavedTableOutlivesALossOfPower(t *testing.T) {
-	var s Store
+	s := NewStore(nil, "")
 	file := filepath.Join(t.TempDir(), "tokens.json")
 	var lasting []byte
 	durable.Directories = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {

@@ -83,9 +83,12 @@ func (s *Store) signersOf(ctx context.Context, table readgate.Position) (*signer
 	if list := s.signers.list.Load(); list.table >= table && (list.keys == keys || !slices.ContainsFunc(list.all, (*Signer).isSealed)) {
 		return list, nil
 	}
-	doc, _, err := s.shards.Latest(ctx, readgate.SignersShard)
+	doc, _, err := s.copies.latest(ctx, heldSigners)
 	if s.doubt(err); err != nil {
 		return nil, err
+	}
+	if doc.Exists && s.copies.areShared() {
+		s.file.keepSigners(doc.Content)
 	}
 	list := &signerList{table, keys, decodeSigners(doc.Content, s.keyring.all())}
 	s.signers.list.Store(list) // if that replaces a newer one, the next caller fetches again

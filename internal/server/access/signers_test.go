@@ -58,7 +58,7 @@ func withFleet(t *testing.T, options nodetest.Options, play func(*testing.T, *fl
 func (f *fleet) store(node int, firstToken string) *access.Store {
 	s := access.NewStore(f.Nodes[node].Gateway(), firstToken)
 	s.KeepIn(filepath.Join(f.dir, fmt.Sprint(node)))
-	s.Join(f.Nodes[node])
+	s.Join(f.TokenPeers(node))
 	return s
 }
 

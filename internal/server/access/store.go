@@ -69,6 +69,7 @@ type Store struct {
 	fetched  time.Time     // when the last fetch began, whatever came of it
 	flights  flights
 	doubted  atomic.Bool // see mend.go
+	copies   copies
 
 	heardEnded sync.Map // the token and edition of each question that a peer has answered with its end
 
@@ -99,7 +100,7 @@ func (s *snapshot) age(now time.Time) time.Duration { return now.Sub(s.listedAsO
 // NewStore returns a store that also honours adminSecret, unless it is empty.
 func NewStore(shards Shards, adminSecret string) *Store {
 	s := &Store{Logger: slog.New(slog.DiscardHandler), shards: shards, fetching: make(chan struct{}, 1)}
-	s.jwts.store = s
+	s.jwts.store, s.copies.store = s, s
 	s.signers.searching, s.signers.senders.open = make(chan struct{}, 1), map[string]*list.List{}
 	s.signers.list.Store(new(signerList))
 	if adminSecret != "" {

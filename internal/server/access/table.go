@@ -65,7 +65,7 @@ func newEntry(grant Grant) (e entry, secret string) {
 
 const tableFormat = 1
 
-var tableShard = readgate.SystemShard("tokens")
+var tableShard = readgate.TokensShard
 
 // A table is the content of the tokens' system shard.
 type table struct {

@@ -212,7 +212,10 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 	}
 	if signers != nil {
 		s.signers.list.Store(&signerList{outcome.Position, keys, signers})
-		s.file.signers.Store(&writes[1].Content)
+		s.file.keepSigners(writes[1].Content)
+	}
+	for i := range writes { // which are in the order of heldShards
+		s.copies.held[i].keep(shardCopy{readgate.Document{Version: outcome.Position, Exists: true, Content: writes[i].Content}, outcome.Position})
 	}
 	return refusals, s.adopt(readgate.Document{Version: outcome.Position, Exists: true, Content: content}, outcome.Position, began, listed)
 }

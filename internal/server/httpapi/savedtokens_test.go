@@ -1,12 +1,14 @@
 package httpapi_test
 
 import (
+	"context"
 	"path/filepath"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"readgate"
+	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/edge"
@@ -14,13 +16,20 @@ import (
 	"readgate/internal/server/operator"
 )
 
+// neverConfirmed goes with tableLost, since a copy that the leader confirms needs no replica.
+type neverConfirmed struct{ node.TokenPeers }
+
+func (neverConfirmed) Confirm(context.Context, string, readgate.Position, readgate.Position) (readgate.Position, bool, error) {
+	return 0, false, nil
+}
+
 func TestARetirementThatWasAnsweredOutlivesACrash(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "tokens.json")
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
 		start := func(g api.Gateway) *pipedNode {
 			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, AdminToken: "old", TokensFile: file, Status: func() any { return 0 }})
-			server.Admin.ShareTokens(c.Nodes[1], nil)
+			server.Admin.ShareTokens(c.TokenPeers(1), nil)
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		const old = "Authorization: Bearer old"
@@ -37,6 +46,7 @@ func TestANodeWithoutTheTableAsksItsPeersWhetherATokenHasEnded(t *testing.T) {
 		start := func(g api.Gateway, first, file string) *pipedNode {
 			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, AdminToken: first, TokensFile: filepath.Join(dir, file), Status: func() any { return 0 }})
 			operator.Mount(server.Admin, c.Nodes[1])
+			server.Admin.ShareTokens(neverConfirmed{c.TokenPeers(1)}, nil)
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		informed := pipeNode(t, c.Nodes[0], 0)

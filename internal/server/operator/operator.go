@@ -56,7 +56,7 @@ type routes struct {
 // Mount adds the routes to a node's server.
 func Mount(server *adminapi.Router, n *node.Node) {
 	o := &routes{n.Gateway(), n, server}
-	server.ShareTokens(n, n.Gateway().Directory.Version)
+	server.ShareTokens(node.TokenPeers{Node: n}, n.Gateway().Directory.Version)
 	nameBases(o)
 	o.mountBackups()
 	syncRoutes{o}.mount()
