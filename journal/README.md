@@ -103,6 +103,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [redaction](redaction.md) | How does a purged text leave sessions, outcomes and the record, with no verdict changed? |
 | | [late-operators](late-operators.md) | What becomes of an operator's change that comes late, or whose command has been stopped? |
 | | [overtaken-commands](overtaken-commands.md) | How does a slow command know that another has come after it? |
+| | [operators-under-faults](operators-under-faults.md) | What did an independent test of upgrades, commands and backups find? |
 | | [sync](sync.md) | How do people go on working in an editor and in git, beside agents? |
 | | [sync-origins](sync-origins.md) | How does sync know that a change is a person's own, and has not come before? |
 | | [backup-health](backup-health.md) | Who may say that a backup can be restored? |
