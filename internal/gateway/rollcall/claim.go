@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -93,29 +94,33 @@ func (r *Roll) Sightings(ctx context.Context, tags []arrival.Tag, isPatient bool
 }
 
 // askByRegister holds the roll call of a request that commits nothing, and has the leader check its claim.
-// Such a request needs no leader, so it asks all nodes if none answers.
+// If no leader answers, it asks all nodes. Sightings are then asked for until most members have answered, since a commit may follow once this node is back.
 func (r *Roll) askByRegister(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
 	n.Asked, q.needsNoLeader = q.FirstByte, true
-	for range MaxClaims {
+	for claims := 0; ; claims++ {
 		leader, alive := r.directory.Leader()
-		if q.Shortlist = r.Shortlist(n); q.Shortlist.IsAll() || !alive {
-			break
+		if q.Shortlist = (Shortlist{}); alive && claims < MaxClaims {
+			q.Shortlist = r.Shortlist(n)
 		}
 		found, err := r.AskFor(ctx, q)
-		if err != nil || q.Shortlist.IsAll() {
+		//sim:plant unheard-members-have-no-upload insert q.Shortlist.unheard = nil
+		if err != nil || q.Shortlist.IsAll() && (q.Shortlist.unheard == nil || !n.Sightings) {
 			return found, err
 		}
 		var claim register.Claim
 		var answer register.Finding
 		r.Claim(&claim, n, &q.Shortlist)
-		if r.endpoint.Call(ctx, timing.AskTimeout, leader.Address, rpc.Claim, &claim, &answer) != nil {
-			break
-		} else if answer.Holds {
+		switch {
+		case !alive || r.endpoint.Call(ctx, time.Duration(insistent), leader.Address, rpc.Claim, &claim, &answer) != nil:
+			claims = MaxClaims
+		case answer.Holds:
 			return found, nil
+		default:
+			n.Holders = r.Heed(&claim, answer.Holders, n.Holders)
+			q.Insists = n.Holders != nil
 		}
-		n.Holders = r.Heed(&claim, answer.Holders, n.Holders)
-		q.Insists = n.Holders != nil
+		if q.Shortlist.IsAll() && !wait.For(ctx, timing.RetellEvery) {
+			return Findings{}, ctx.Err()
+		}
 	}
-	q.Shortlist = Shortlist{}
-	return r.AskFor(ctx, q)
 }

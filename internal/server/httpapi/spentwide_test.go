@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"net"
 	"strings"
 	"testing"
@@ -66,6 +67,35 @@ func TestTheRestOfASlowStreamIsRefusedThoughOnlyTheMembersHadHeardOfIt(t *testin
 					}
 					answerOn(t, start(t, w.dial(t, 1), rest)).want(400, api.BadRequest)
 					answerOn(t, start(t, w.dial(t, 2), streamOf("first half, second half")+lastChunk)).ok()
+				})
+			})
+		}
+	}
+}
+
+func TestARestThatWaitsAtANodeThatIsCutOffIsRefused(t *testing.T) {
+	for _, nodes := range []int{3, 7} {
+		for _, away := range []time.Duration{400 * time.Millisecond, 2 * time.Second} {
+			t.Run(fmt.Sprint(nodes, " nodes, ", away), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					c := nodetest.Start(t, nodetest.Options{Nodes: nodes})
+					leader := c.Leader()
+					cut := (leader + nodes - 1) % nodes
+					var rest []string
+					for node := range nodes {
+						if node != cut {
+							rest = append(rest, nodetest.Address(node))
+						}
+					}
+					first, next := servePipes(t, httpapi.Config{Gateway: c.Nodes[leader].Gateway()}), servePipes(t, httpapi.Config{Gateway: c.Nodes[cut].Gateway()})
+					time.Sleep(time.Second)
+					c.Net.Partition([]string{nodetest.Address(cut)}, rest)
+					answerOn(t, start(t, first, streamOf("first half, ")+"no chunk\r\n"))
+					retry := start(t, next, streamOf("second half")+lastChunk)
+					time.Sleep(away)
+					c.Net.Heal()
+					answerOn(t, retry).want(400, api.BadRequest)
+					answerOn(t, start(t, next, streamOf("first half, second half")+lastChunk)).ok()
 				})
 			})
 		}

@@ -57,6 +57,7 @@ var plants = map[string]int{
 	"report-hides-renewal":            1, // a node does not flag the answers that it has just written
 	"report-misses-notice-in-hand":    1, // nor the cancellations that it is serving
 	"silence-counts-as-answer":        1, // a claim counts members as asked that have not answered
+	"unheard-members-have-no-upload":  1, // a node that is cut off takes silence for the absence of a broken upload
 	"straggler-is-not-asked":          1, // a commit does without a node whose mark falls short
 	"hearsay-waits-for-next-mark":     1, // a member tells the leader of another's copy only when it is next asked
 	"only-members-hear":               1, // a copy is forgotten once its node is lost and the members restart

@@ -21,6 +21,7 @@ var scripted = map[string]string{
 	"report-hides-renewal":                "node TestFlagBringsARenewalThatTheSessionHasForgotten",
 	"report-misses-notice-in-hand":        "node TestNewMarksBringANotice",
 	"silence-counts-as-answer":            "node TestRetryAtAFarNodeIsDatedByItsFirstCopy",
+	"unheard-members-have-no-upload":      "server/httpapi TestARestThatWaitsAtANodeThatIsCutOffIsRefused",
 	"straggler-is-not-asked":              "node TestNewMarksBringANotice",
 	"holder-asks-only-its-own-node":       "node TestHolderAsksOnlyTheNodeOfItsFetch",
 	"lone-absent-node-gets-no-time":       "node TestNodeThatIsJustBackIsHeardThoughItAloneIsAsked",
