@@ -52,7 +52,7 @@ groups:
           action: Check the network between the nodes.
 
       - alert: ReadgateNodeUnwell
-        expr: readgate_unwell{reason=~"disk_stalled|no_progress|log_full|partitions_down|out_of_room|partitions_lost|tombstones_lost|bundle_out_of_reach"} == 1
+        expr: readgate_unwell{reason=~"disk_stalled|no_progress|log_full|no_tokens|partitions_down|out_of_room|partitions_lost|tombstones_lost|bundle_out_of_reach"} == 1
         for: 1m
         labels: {severity: critical}
         annotations:

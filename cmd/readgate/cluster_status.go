@@ -63,7 +63,11 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 	if err := client.Call(ctx, http.MethodGet, "/dashboard/overview?seconds=0", nil, &overview); err != nil {
 		return node.Reasons{{Text: fmt.Sprintf("The other nodes could not be asked how they are (%v).", err)}}
 	}
+	var needed []cluster.NodeID
 	for _, n := range overview.Nodes {
+		if n.Needed {
+			needed = append(needed, n.ID)
+		}
 		if n.ID != s.Node {
 			reasons = append(reasons, n.Reasons...)
 		} else if !s.Reasons.Has(node.Wiping) { // the overview has had longer to look for a purge
@@ -76,8 +80,11 @@ func askOthers(ctx context.Context, client *admin.Client, s *node.Status) (reaso
 			s.Usage.Record = n.Usage.Record
 		}
 	}
-	if !reasons.Has(node.PartitionsDown) && !s.Reasons.Has(node.PartitionsDown) { // which a node says only once the log is over its budget
+	if !reasons.Has(node.PartitionsDown) && !s.Reasons.Has(node.PartitionsDown) { // which a node says only once the leader has missed their replicas
 		reasons = append(reasons, describeDown(overview.Partitions)...)
+	}
+	if needed != nil && len(overview.Nodes) > 1 {
+		reasons = append(reasons, node.Reason{Text: fmt.Sprintf("The nodes %v cannot be spared: without any one of them, the sequencer or some partitions have no majority.", needed)})
 	}
 	return reasons
 }

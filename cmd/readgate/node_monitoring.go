@@ -21,7 +21,7 @@ func (o *nodeOptions) mountMonitoring(ctx context.Context, n *node.Node, traffic
 	go m.Run(ctx)
 	server.Observe(m.Observe)
 	server.Admin.MostAreTroubled, server.Admin.KeepsAgentsOff = m.MostAreTroubled, m.KeepsAgentsOff
-	server.Unfit = m.Unfit
+	server.Unfit, server.Admin.Needed = m.Unfit, m.Needed
 	steps := new(metrics.Steps)
 	server.Observe(steps.Observe)
 	server.Admin.Mount("GET /metrics", metrics.Handler(metrics.Config{

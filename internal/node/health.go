@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 	"readgate/internal/replica"
 )
@@ -197,6 +198,10 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	owed := m.Arrears.Partitions()
 	add(owed.Len() > 0, PartitionsDown, "%d of %d partitions have no majority up, so their sessions' requests and their shards' writes get 503. Silent nodes: %v.",
 		owed.Len(), len(m.Partitions), n.peer.Silent())
+	if silent := n.peer.Silent(); led && len(silent) > 0 && owed.Len() == 0 {
+		short := shortPartitions(m, silent)
+		add(short > 0, PartitionsDown, "%d of %d partitions have no majority up, so requests that need them may get 503. Silent nodes: %v.", short, len(m.Partitions), silent)
+	}
 	add(led && n.directory.Slow(id), Slow, "Node %d is much slower than the others: it often stops, is short of CPU, or loses packets.", id)
 	if rejected, commits, within := gateway.AbsenceCost(n.Gateway()); rejected > 0 && led {
 		down := n.peer.Silent()
@@ -205,6 +210,22 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	}
 	add(m.Settings.Restored && m.Settings.Awaits == 0, InQuarantine, "The cluster is in quarantine since a restore, or a vouch that may have lost reads: see readgate lift-quarantine.")
 	return rs
+}
+
+// shortPartitions counts those of which half the replicas or more are silent.
+func shortPartitions(m *cluster.Map, silent []cluster.NodeID) (count int) {
+	for i := range m.Partitions {
+		replicas, up := m.Partitions[i].Replicas, 0
+		for _, id := range replicas {
+			if !slices.Contains(silent, id) {
+				up++
+			}
+		}
+		if up <= len(replicas)/2 {
+			count++
+		}
+	}
+	return count
 }
 
 // describeRebuild returns a sentence with a space before it, or nothing.

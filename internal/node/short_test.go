@@ -260,7 +260,7 @@ func playNoReplicaUp(t *testing.T, returning, groups int) {
 
 		commitFor(5)
 		for _, member := range members {
-			if reasons := s.Nodes[member].Reasons(); !reasons.Has(node.PartitionsDown) || len(reasons.With(node.Unserving)) > 0 {
+			if reasons := s.Nodes[member].Reasons(); !reasons.Has(node.PartitionsDown) || s.Nodes[member].Map().Arrears == nil || len(reasons.With(node.Unserving)) > 0 {
 				s.t.Errorf("node %d has the reasons %q", member, reasons)
 			}
 			if bytes := s.usage(member).LogBytes; bytes > 2*shortageLogBytes {
@@ -343,7 +343,7 @@ func TestArrearsEndUnderLoadThoughTheirReplicasSaveLate(t *testing.T) {
 			})
 		}
 		commitUntil := func(owed bool) {
-			for began := time.Now(); leader.Reasons().Has(node.PartitionsDown) != owed; time.Sleep(5 * time.Second) {
+			for began := time.Now(); leader.Reasons().Has(node.PartitionsDown) != owed || (leader.Map().Arrears != nil) != owed; time.Sleep(5 * time.Second) {
 				if time.Since(began) > 5*time.Minute {
 					s.t.Fatalf("the leader still says %q", leader.Reasons())
 				}

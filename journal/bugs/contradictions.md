@@ -1,6 +1,6 @@
 # contradictions
 
-Status: narrowed, still open. The pages agree. The code falls short of the stronger statement in X8, X10, XA13, XA14, XA19, XA20, XA21, XO4, XO5, XO12 and XO13. X11, XA22 and XO2 are fixed, except for the cases that their rows name.
+Status: narrowed, still open. The pages agree. The code falls short of the stronger statement in X8, X10, XA13, XA14, XA19, XA20, XA21, XO5, XO12 and XO13. X11, XA22, XO2 and XO4 are fixed, except for the cases that their rows name.
 
 **Found by** a model that listed every promise of the requirements and the documents, and compared them.
 
@@ -64,7 +64,7 @@ Where the code falls short, the promise stays, and the shortfall is in [the know
 | XO1 | From version 7 on a build speaks the version before its own; 7 cannot work with 6. | Version 8 is the first that speaks two (`core/cluster/version.go`). | The page on upgrading is corrected. |
 | XO2 | The StatefulSet waits for `/readyz`; it waits for `/servez`. | The second. After a start that waits for the node to catch up. From then on it passed a node that was behind or nearly full, which was [a bug](rollout-passes-unwell-pod.md). Now one such node fails it, and that holds up a rollout (`exchange.serving`). **None does if all are behind at once.** | It is fixed, and the monitoring page defines `/servez` with its exceptions. |
 | XO3 | `/routez` is 200 if a node can serve; some that serve give 503. | `exchange.routable` first asks whether the node is spared, which is no reason on the list. | The monitoring page says so. |
-| XO4 | `/readyz` means that the next node may go down; a pair stops if either does. | **The code falls short.** `Node.reasons` has no reason for a cluster that can spare no node. | It is open as [ready-with-no-node-to-spare](ready-with-no-node-to-spare.md), which has an attempt that was not kept. The steps also ask that no other node is down. |
+| XO4 | `/readyz` means that the next node may go down; a pair stops if either does. | **The code fell short.** No check said whether the cluster could spare a node. | `/stopz` does; see [ready-with-no-node-to-spare](ready-with-no-node-to-spare.md). |
 | XO5 | Any majority serves; one with a member that was left out does not. | It takes a majority of the voters, and a pair has two. **That is short of the promise.** | It is open as [KB21](KB21.md) and [pair-needs-absent-member](pair-needs-absent-member.md). The promise stays, and the page on faults names the pair beside it. |
 | XO6 | A lost leader costs 0.7 s; its stalled disk takes 3 s, and its cut links 4 s. | Neither leader is lost. With a stalled disk the other members commit, and it hands over within 250 ms of ordering nothing (`consensus/stall.go`). With cut links it goes on for the nodes that it reaches (`consensus/reach.go`). | Nothing. |
 | XO7 | A token is needed only off loopback; `init` and `join` require one there too. | The second: they write `tokens = "required"`. | The pages on commands, backups and faults are corrected. |

@@ -19,6 +19,14 @@ func (s *Router) Alive(x *edge.Exchange) *api.Problem {
 // Ready answers 200 if the node can serve, and has caught up.
 func (s *Router) Ready(x *edge.Exchange) *api.Problem { return s.freeOf(x, node.Unready) }
 
+// Stoppable answers 200 if the cluster can do without the node. Ready cannot say that: scripts wait for it after a start, also in an outage.
+func (s *Router) Stoppable(x *edge.Exchange) *api.Problem {
+	if s.Needed != nil && s.Needed() {
+		return api.Problemf(readgate.Unavailable, "Without this node the sequencer or some partitions would have no majority: first start the nodes that are down, and let them catch up.")
+	}
+	return s.Alive(x)
+}
+
 // Serving answers a pod's readiness probe, which both paces a rollout and fills the Service. So it waits for the node
 // to catch up once. After that only one of the unwell nodes that serve fails it, or full disks would take all pods out at once.
 func (s *Router) Serving(x *edge.Exchange) *api.Problem {

@@ -44,8 +44,8 @@ type Router struct {
 	commands     commands
 	caughtUp     atomic.Bool // since the node started
 
-	// MostAreTroubled and KeepsAgentsOff, if they are set before Serve, are those of the node's monitor.
-	MostAreTroubled, KeepsAgentsOff func() bool
+	// MostAreTroubled, KeepsAgentsOff and Needed, if they are set before Serve, are those of the node's monitor.
+	MostAreTroubled, KeepsAgentsOff, Needed func() bool
 
 	// LostTouchSince may be set before Serve, to that of the node's directory.
 	LostTouchSince func(time.Time) bool

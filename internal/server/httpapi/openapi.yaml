@@ -885,7 +885,7 @@ paths:
     get:
       operationId: checkReady
       tags: *operators
-      summary: Check that the node can serve and has caught up, so that the next one may be taken down.
+      summary: Check that the node can serve and has caught up. Before you take the next one down, ask its /stopz.
       security: []
       responses: *healthy
   /routez:
@@ -900,6 +900,13 @@ paths:
       operationId: checkServing
       tags: *operators
       summary: Check that a pod is ready. The node has caught up since it started, can serve now, and is not holding up a rollout.
+      security: []
+      responses: *healthy
+  /stopz:
+    get:
+      operationId: checkStoppable
+      tags: *operators
+      summary: Check that the node may be taken down. The sequencer, each partition and each group have a majority without it.
       security: []
       responses: *healthy
 components:

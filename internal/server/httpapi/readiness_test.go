@@ -11,12 +11,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/core/cluster"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
 	"readgate/internal/server/monitor"
-	"readgate/internal/verify/knownbug"
 )
 
 // probesOf returns a function that gets one of a node's health checks.
@@ -31,6 +32,7 @@ func probedServer(t *testing.T, n *node.Node) (probe func(path string) answer, f
 	server := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Check: monitor.Check(n), MaxConnections: connections})
 	m := monitor.New(n, slog.New(slog.DiscardHandler))
 	server.Admin.MostAreTroubled, server.Admin.KeepsAgentsOff = m.MostAreTroubled, m.KeepsAgentsOff
+	server.Admin.Needed = m.Needed
 	dial := listenOnPipes(t, server)
 	return func(path string) answer { return answerOn(t, dial(head("GET "+path, "Connection: close"))) }, func() {
 		for range connections {
@@ -101,19 +103,52 @@ func TestAgentsStayOffAWipedNodeOnlyWhileTheOthersCanTakeThem(t *testing.T) {
 	}
 }
 
-func TestANodeIsReadyOnlyIfTheNextMayBeTakenDown(t *testing.T) {
+func TestANodeSaysWhetherItMayBeTakenDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
-		leader, s := c.Leader(), c.Script()
+		leader := c.Leader()
+		first, second := (leader+1)%3, (leader+2)%3
 		probe := probesOf(t, c.Nodes[leader])
+		probesOf(t, c.Nodes[first])
+		probeSecond := probesOf(t, c.Nodes[second])
+		probe("/stopz").ok()
+		c.Crash(first) // which the leader has yet to miss
+		for range 2 {
+			probe("/stopz").want(503, readgate.Unavailable)
+			probeSecond("/stopz").want(503, readgate.Unavailable)
+			time.Sleep(10 * time.Second)
+		}
 		probe("/readyz").ok()
-		c.Stop((leader + 1) % 3)
-		time.Sleep(10 * time.Second)
-		s.Run("ann put plan 1 => accepted v1")
-		status := probe("/readyz").status
-		c.Stop((leader + 2) % 3)
-		s.Run("ann get plan => unavailable")
-		knownbug.Open(t, "ready-with-no-node-to-spare", status == 503, "with one of three nodes down, /readyz answered %d", status)
+		c.Restart(first)
+		probesOf(t, c.Nodes[first])
+		c.AwaitReady()
+		time.Sleep(5 * time.Second)
+		probeSecond("/stopz").ok()
+		c.Stop(second)
+		c.Script().Run("ann put plan 1 => accepted v1")
+	})
+}
+
+func TestNodesSayThatAPartitionNeedsThemAndThenThatItIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 7})
+		var probes []func(string) answer
+		for _, n := range c.Nodes {
+			probes = append(probes, probesOf(t, n))
+		}
+		time.Sleep(30 * time.Second)
+		m := c.Nodes[0].Map()
+		i := slices.IndexFunc(m.Partitions, func(p cluster.Partition) bool {
+			return m.Node(p.Replicas[0]).MemberID == 0 && m.Node(p.Replicas[1]).MemberID == 0
+		})
+		set := m.Partitions[i].Replicas
+		c.Crash(int(set[0]))
+		probes[set[1]]("/stopz").want(503, readgate.Unavailable)
+		c.Crash(int(set[1]))
+		time.Sleep(2 * timing.SilentAfter)
+		if reasons := c.Nodes[c.Leader()].Reasons(); !reasons.Has(node.PartitionsDown) {
+			t.Errorf("with two replicas of a partition down, the reasons are %q", reasons)
+		}
 	})
 }
 

@@ -59,6 +59,7 @@ func routesOf(operators *adminapi.Router) routes {
 		public("/readyz", operators.Ready),
 		public("/routez", operators.Routable),
 		public("/servez", operators.Serving),
+		public("/stopz", operators.Stoppable),
 		// Router.Mount has what is beneath these.
 		{path: "/v1/admin", all: admin},
 		{path: "/v1/cluster", all: admin},

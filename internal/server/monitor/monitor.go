@@ -47,6 +47,7 @@ type Monitor struct {
 	readers     readers
 	waste       *waste.Ledger
 	alike       alike
+	need        need
 	unfit       atomic.Bool
 	refill      refill
 	stillMillis int64 // see Rates; only Run has it
@@ -59,6 +60,7 @@ func New(n *node.Node, logger *slog.Logger) *Monitor {
 	m.counters.init()
 	m.troubles.init(logger)
 	m.learnLimit()
+	m.need.lock = make(chan struct{}, 1)
 	n.OnSurvey(m.answer)
 	return m
 }

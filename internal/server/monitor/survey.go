@@ -145,6 +145,8 @@ type Node struct {
 	Usage   *node.Usage  `json:"usage"`
 	Reasons node.Reasons `json:"reasons,omitempty"`
 	Rates   Rates        `json:"rates"` // of the last second
+	// Needed is set if the cluster cannot spare it just now.
+	Needed bool `json:"needed,omitzero"`
 	// StillSeconds is set if its process has stood still for long, of the last healthSeconds. Its requests waited meanwhile.
 	StillSeconds int64 `json:"still_seconds,omitzero"`
 }
@@ -171,7 +173,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 	reports := askEach(ctx, n, status.Nodes, question{Seconds: seconds + 1, Filter: filter, Purge: purge}) // some may have ended a second more than others
 	var answered []node.Summary
 
-	lacking := map[cluster.NodeID][]int{}
+	lacking, unspared := map[cluster.NodeID][]int{}, needed(n.Map(), status.Nodes, reports)
 	for i, r := range reports {
 		status.Nodes[i].Up = r != nil
 		o.Nodes = append(o.Nodes, describe(status.Nodes[i], r))
@@ -179,7 +181,7 @@ func Survey(ctx context.Context, n *node.Node, seconds int, filter Filter) *Over
 			o.Silent, o.Nodes[i].Reasons = append(o.Silent, status.Nodes[i].ID), unverifiedWipe(status.Nodes[i].ID, purge)
 			continue
 		}
-		answered = append(answered, status.Nodes[i])
+		answered, o.Nodes[i].Needed = append(answered, status.Nodes[i]), unspared[status.Nodes[i].ID]
 		o.Abridged += r.Abridged
 		if r.Started.After(o.Started) {
 			o.Started = r.Started
