@@ -183,7 +183,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 		return err
 	}
 	nodeConfig := o.nodeConfig(network, logger)
-	nodeConfig.KeptBars = bars
+	nodeConfig.KeptBars, nodeConfig.GiveUp = bars, ctx.Done()
 	n, closeIt, err := o.startWithNote(nodeConfig)
 	if err != nil {
 		return err

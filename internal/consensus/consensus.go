@@ -67,6 +67,8 @@ type Config struct {
 	Answered func() readgate.Position
 	// Stalled returns how long the node's disk has not answered, or 0 if that is not long.
 	Stalled func() time.Duration
+	// OutOfRoom, if set, reports whether a disk that the cluster needs is about to fill.
+	OutOfRoom func() bool
 
 	// Note is raftlog.NoteBytes of memory that outlives the process but not the host's boot, or nil.
 	Note []byte

@@ -46,6 +46,7 @@ type saved struct {
 //   - Up to the budget, for all that have a copy.
 //   - Up to a quarter more, for those that have a copy and have been heard from lately. One absent node can take the
 //     log over its budget, and a healthy replica must not have to copy its partition just because it checkpoints last.
+//     The same holds at any size while the cluster is out of room, since even an idle log grows.
 //
 // The cut is never among entries that were given up: a checkpoint of those is of no use, and the replicas
 // that stopped before them may be the only ones left.
@@ -53,7 +54,7 @@ func (o *leaderState) cutIndex(s saved) uint64 {
 	index := s.byMajority
 	switch bytes := o.keptBytes(); {
 	case o.overlong():
-	case bytes > o.LogBytes:
+	case bytes > o.LogBytes, o.OutOfRoom != nil && o.OutOfRoom():
 		index = min(index, s.byPresent)
 	case bytes > o.LogBytes/2:
 		index = min(index, s.byStoring)

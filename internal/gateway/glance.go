@@ -40,7 +40,7 @@ type glance struct {
 // Glance describes each shard as it was when it was listed, and records a read of that version that counts like a HEAD.
 // It loads no content. The receipts must be settled, unless it fails.
 func (g *Gateway) Glance(ctx context.Context, request GlanceRequest) ([]Listed, []Receipt, error) {
-	if err := g.open(ctx, request.Session); err != nil {
+	if err := openToRead(ctx, g, request.Session); err != nil {
 		return nil, nil, refusal(err)
 	}
 	if err := charge(ctx, listingWork+len(request.Shards)*admission.EventWork); err != nil {

@@ -56,6 +56,9 @@ func (b *obeying) run(ctx context.Context) (readgate.Outcome, error) {
 	for err == nil && !b.hasOutcome() {
 		var r ruling
 		var answer submit.Answer
+		if err = checkRoomForReads(b.g, b.name); err != nil {
+			break
+		}
 		if r, err = b.judge(ctx, &b.keyed); err == nil {
 			answer, err = b.submit(ctx, &r)
 		}

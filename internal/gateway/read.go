@@ -130,7 +130,7 @@ func (r *Reading) enter(ctx context.Context, g *Gateway, request *ReadRequest) e
 	if request.Conditional || !g.isOpen() {
 		r.goAlone()
 	}
-	if err := g.open(ctx, request.Session); err != nil {
+	if err := openToRead(ctx, g, request.Session); err != nil {
 		return err
 	}
 	if request.Question != "" {
@@ -411,7 +411,7 @@ func (r *Reading) guessAnywhere(ctx context.Context, atLeast readgate.Position) 
 func (g *Gateway) List(ctx context.Context, request ListRequest) (page Page, _ Receipt, err error) {
 	r := Reading{call: g.call(request.Call, request.Arrived), senders: request.Senders, named: request.Named, proxied: request.Proxied}
 	r.arrived = orNow(request.Arrived)
-	if err := g.open(ctx, request.Session); err != nil {
+	if err := openToRead(ctx, g, request.Session); err != nil {
 		return Page{}, Receipt{}, refusal(err)
 	}
 	if err := charge(ctx, listingWork+request.Limit*admission.ItemWork); err != nil {

@@ -53,7 +53,7 @@ type Match struct {
 func (g *Gateway) Search(ctx context.Context, request SearchRequest) (Matches, []Receipt, error) {
 	request.Arrived = orNow(request.Arrived)
 	call := g.call(request.Call, request.Arrived)
-	if err := g.open(ctx, request.Session); err != nil {
+	if err := openToRead(ctx, g, request.Session); err != nil {
 		return Matches{}, nil, refusal(err)
 	}
 	if err := g.compile(ctx, request.Search); err != nil {

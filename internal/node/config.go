@@ -71,6 +71,9 @@ type Config struct {
 	// met the failure then stays blocked, and so cannot touch the files again, even in Close.
 	ExitsOnFailure bool
 
+	// GiveUp, once it closes, ends any wait for room on the disk, and so fails the node or its start.
+	GiveUp <-chan struct{}
+
 	// Tests shrink these to reach the rare paths.
 	WindowSize          int
 	MaxCheckedReads     int

@@ -159,7 +159,8 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 		}
 	}
 	id, m, stalled := n.self.ID, n.directory.Map(), n.stalledFor()
-	add(stalled > 0, DiskStalled, "The disk of node %d has not finished a write for %d s.", id, stalled/time.Second)
+	add(n.room.Waits(), DiskStalled, "The disk of node %d is full, so the node waits: make room there.", id)
+	add(stalled > 0 && !rs.Has(DiskStalled), DiskStalled, "The disk of node %d has not finished a write for %d s.", id, stalled/time.Second)
 	_, led := n.directory.Leader()
 	add(!led, NoLeader, "Node %d hears no leader.", id)
 	if m == nil {
@@ -193,8 +194,11 @@ func (n *Node) reasons(at readgate.Position, progresses bool) (rs Reasons) {
 	behind := len(lacking) - len(lost) - unmended
 	add(behind > 0, CatchingUp, "Node %d is catching up on %d partitions.%s", id, behind, describeRebuild(n.store.Rebuild()))
 	add(!held.Whole && !rs.Has(CatchingUp), CatchingUp, "Node %d is catching up on its groups' bundles, and knows of %d that it lacks.", id, held.Missing)
-	needed, out := n.store.OutOfRoom()
-	add(out, OutOfRoom, "Node %d refuses agents' commits, since the disk of node %d is about to fill: make room there.", id, needed)
+	const outOfRoom = "Node %d refuses agents' %s, since the disk of node %d is about to fill: make room there."
+	needed, out := n.store.NoRoomForReads.On()
+	add(out, OutOfRoom, outOfRoom, id, "reads and commits", needed)
+	needed, out = n.store.NoRoomForCommits.On()
+	add(out && !rs.Has(OutOfRoom), OutOfRoom, outOfRoom, id, "commits", needed)
 	owed := m.Arrears.Partitions()
 	add(owed.Len() > 0, PartitionsDown, "%d of %d partitions have no majority up, so their sessions' requests and their shards' writes get 503. Silent nodes: %v.",
 		owed.Len(), len(m.Partitions), n.peer.Silent())

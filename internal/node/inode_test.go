@@ -207,7 +207,7 @@ func TestAStartThatEndsWhileItSetsFilesAsideHidesNone(t *testing.T) {
 							limited.Store(false)
 						}
 						if limited.Load() && (op.Kind == errorfs.OpRename && made.Add(1) > renames || made.Load() > renames) {
-							return syscall.ENOSPC
+							return syscall.EROFS
 						}
 						return nil
 					}))

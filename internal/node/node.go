@@ -26,6 +26,7 @@ import (
 	"readgate/internal/storage/meter"
 	"readgate/internal/storage/pebbledb"
 	"readgate/internal/storage/raftlog"
+	"readgate/internal/storage/room"
 	"readgate/internal/storage/tombstone"
 )
 
@@ -50,6 +51,7 @@ type Node struct {
 	tokens    tokenCopies
 	places    places
 	written   *meter.FS
+	room      *room.FS
 	sealed    bool // by this process
 
 	stopRules  func()
@@ -73,10 +75,14 @@ type Node struct {
 // have their data, they are set aside.
 func Start(cfg Config) (*Node, error) {
 	cfg.setDefaults()
+	files := room.New(cfg.FS, cfg.Dir, cfg.Logger, cfg.GiveUp)
+	cfg.FS = files
 	n, err := openOrSetAside(cfg)
 	if err != nil {
+		files.Stop()
 		return nil, err
 	}
+	n.room = files
 	n.wiper.start(n)
 	rpc.OnCall(n.endpoint, rpc.Tokens, n.answerRefresh)
 	rpc.OnCall(n.endpoint, rpc.Consult, n.tokens.consultations.answer)
@@ -103,6 +109,7 @@ func Start(cfg Config) (*Node, error) {
 	n.watchers.Go(func() { n.sealOnceAllowed(ctx) })
 	n.watchers.Go(func() { n.speaker.followMap(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
+	n.watchers.Go(func() { n.room.KeepReserve(ctx) })
 	n.tendTrash(ctx)
 	n.watchers.Go(func() { n.wiper.run(ctx, n) })
 	n.watchers.Go(func() { n.migrateObserved(ctx) })
@@ -175,6 +182,7 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 		Self: n.self, Seeds: cfg.Seeds, Log: n.log, RPC: n.endpoint, Directory: n.directory,
 		Logger: cfg.Logger, Fatal: n.fail, Stalled: n.stalledFor,
 		FoundPartitions: func(genesis *cluster.Map) error { return n.store.Found(genesis) },
+		OutOfRoom:       func() bool { _, out := n.store.NoRoomForCommits.On(); return out },
 		Answered:        func() readgate.Position { return n.sequencer.Answered() },
 		Holdings: func(r *cluster.Report) {
 			n.store.Holdings(r)
@@ -288,6 +296,7 @@ func (n *Node) HandOver(ctx context.Context) error {
 // Close stops the node and closes its network. No request may be in progress.
 // Like Start, it gives up on a disk that fails meanwhile.
 func (n *Node) Close() error {
+	n.room.Stop()
 	if close(n.stopping); n.failing.Load() {
 		close(n.stopped) // which frees the goroutines that met the failure
 		return n.stop()

@@ -12,14 +12,27 @@ import (
 	"readgate/internal/gateway"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
-	"readgate/internal/verify/knownbug"
+	"readgate/internal/storage/room/roomtest"
 )
 
+// With roomForReads free, a disk has none for commits.
+const plenty, roomForReads = 1 << 39, 200 << 20
+
+func roomyDisks() *[3]atomic.Uint64 {
+	var free [3]atomic.Uint64
+	for i := range free {
+		free[i].Store(plenty)
+	}
+	return &free
+}
+
 func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
-	var full [3]atomic.Bool
-	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = filling{cfg.FS, &full[cfg.ID]} }}, func(s *stage) {
+	free := roomyDisks()
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, &free[cfg.ID]} }}, func(s *stage) {
 		fill := func(id int, isFull bool) {
-			full[id].Store(isFull)
+			if free[id].Store(plenty); isFull {
+				free[id].Store(roomForReads)
+			}
 			time.Sleep(10 * time.Second)
 		}
 		refusedAt := func(id int) {
@@ -49,15 +62,15 @@ func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
 }
 
 func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) {
-	var full atomic.Bool
+	free := &roomyDisks()[0]
 	var frames atomic.Int64
 	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) {
-		cfg.FS, cfg.Network = filling{cfg.FS, &full}, countedNetwork{cfg.Network, &frames}
+		cfg.FS, cfg.Network = withRoom{cfg.FS, free}, countedNetwork{cfg.Network, &frames}
 	}}, func(s *stage) {
 		_, follower, _ := s.roles()
 		g := s.Nodes[follower].Gateway()
 		s.Run("ann put a one => accepted v1\nbob get a => v1 one")
-		full.Store(true)
+		free.Store(roomForReads)
 		time.Sleep(10 * time.Second)
 		const commits, gap = 500, 10 * time.Millisecond
 		frames.Store(0)
@@ -86,15 +99,102 @@ func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) 
 }
 
 func TestReadsTakeNoMoreRoomOnDisksThatAreAboutToFill(t *testing.T) {
-	var full atomic.Bool
-	play(t, nodetest.Options{Configure: func(cfg *node.Config) { cfg.FS = filling{cfg.FS, &full} }}, func(s *stage) {
-		full.Store(true) // which leaves 1 MiB
+	free := roomyDisks()
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, &free[cfg.ID]} }}, func(s *stage) {
+		s.Run("ann put a one => accepted v1\nbob get a => v1 one")
+		free[0].Store(1 << 20)
 		time.Sleep(10 * time.Second)
-		for i := range 3000 {
-			s.Do(fmt.Sprintf("task%d get %x", i, noise(200)))
+		s.Run("ann get a => v1 one") // the others are a majority
+		free[1].Store(1 << 20)
+		time.Sleep(30 * time.Second)
+		before := s.usage(2).SessionBytes
+		for i := range 60 {
+			for _, request := range []string{"get a", "list a", "search text=one", "reset"} {
+				s.on(i%3, fmt.Sprintf("task%d %s => unavailable", i, request))
+			}
 		}
+		if time.Sleep(30 * time.Second); s.usage(2).SessionBytes != before {
+			s.t.Errorf("sessions have grown from %d bytes to %d", before, s.usage(2).SessionBytes)
+		}
+		if reasons := s.Nodes[2].Reasons(); !strings.Contains(reasons.String(), "refuses agents' reads and commits") {
+			s.t.Errorf("the reasons are: %v", reasons)
+		}
+		s.must(s.force(2, removal("a", readgate.NoTrash)))
+		free[1].Store(plenty)
+		time.Sleep(10 * time.Second)
+		s.Run("bob put b two => stale_read a:v1>v2")
+	})
+}
+
+func TestAClusterThatIsOutOfRoomKeepsNoLogForANodeThatIsDown(t *testing.T) {
+	free := &roomyDisks()[0]
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, free} }}, func(s *stage) {
+		s.Crash(2)
+		time.Sleep(5 * time.Second)
+		s.Run("ann put a one => accepted v1")
+		free.Store(roomForReads)
 		time.Sleep(time.Minute)
-		taken := s.usage(0).SessionBytes
-		knownbug.Open(s.t, "reads-fill-the-last-room", taken < 1<<20, "new sessions have taken %d bytes", taken)
+		free.Store(plenty)
+		directory := s.Nodes[0].Gateway().Directory
+		if cut, _ := directory.Cut(); cut < 150 {
+			s.t.Errorf("after a minute the log has been cut only at entry %d", cut)
+		}
+		s.Restart(2)
+		s.AwaitReady()
+		s.on(2, "bob get a => v1 one")
+	})
+}
+
+// playOnSmallDisks has each of three nodes on a disk that can fill, with a reserve of 4 MiB.
+func playOnSmallDisks(t *testing.T, test func(s *stage, disks []*roomtest.Disk)) {
+	disks := []*roomtest.Disk{roomtest.New(320 << 20), roomtest.New(320 << 20), roomtest.New(320 << 20)}
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = disks[cfg.ID].Holding(cfg.FS) }}, func(s *stage) {
+		s.Run("ann put a one => accepted v1\nann put b two => accepted v2")
+		time.Sleep(2 * time.Second)
+		test(s, disks)
+	})
+}
+
+func TestNodesRunAndStartOnDisksThatAnotherProgramHasFilled(t *testing.T) {
+	playOnSmallDisks(t, func(s *stage, disks []*roomtest.Disk) {
+		leave := func(bytes int64) {
+			for _, disk := range disks {
+				disk.Leave(bytes)
+			}
+		}
+		leave(0)
+		time.Sleep(15 * time.Second)
+		s.Run("bob get a => unavailable")
+		s.Crash(0, 1, 2)
+		leave(0)
+		for id := range disks {
+			s.Restart(id)
+		}
+		time.Sleep(10 * time.Second)
+		s.must(s.force(1, removal("b", readgate.NoTrash)))
+		leave(200 << 20)
+		time.Sleep(10 * time.Second)
+		s.Run("bob get a => v1 one\nbob put a three => accepted v3")
+	})
+}
+
+func TestALeaderWhoseDiskStaysFullWaitsAndHandsOver(t *testing.T) {
+	playOnSmallDisks(t, func(s *stage, disks []*roomtest.Disk) {
+		full, other, _ := s.roles()
+		for i := 0; !s.Nodes[full].Reasons().Has(node.DiskStalled) || i < 300; i++ {
+			if disks[full].Leave(0); i == 1000 {
+				s.t.Fatal("its reserve has not run out")
+			}
+			if answer := s.Do(fmt.Sprintf("node=%d task%d put note%d %x", other, i, i, noise(400))); !strings.HasPrefix(answer, "accepted") {
+				s.t.Fatalf("commit %d gave %s", i, answer)
+			}
+			time.Sleep(100 * time.Millisecond)
+		}
+		if leader, _ := s.Nodes[other].Gateway().Directory.Leader(); int(leader.Node) == full {
+			s.t.Error("it still leads")
+		}
+		disks[full].Leave(200 << 20)
+		s.AwaitReady()
+		s.on(full, "bob get a => v1 one")
 	})
 }

@@ -223,8 +223,8 @@ func (n *namer) name(id func(string) readgate.ID, suits func(*cluster.Partition)
 }
 
 func playNoReplicaUp(t *testing.T, returning, groups int) {
-	var full atomic.Bool
-	configure := func(cfg *node.Config) { cfg.LogBytes, cfg.FS = shortageLogBytes, filling{cfg.FS, &full} }
+	free := &roomyDisks()[0]
+	configure := func(cfg *node.Config) { cfg.LogBytes, cfg.FS = shortageLogBytes, withRoom{cfg.FS, free} }
 	play(t, nodetest.Options{Nodes: 6, Configure: configure}, func(stage *stage) {
 		s := stage.shortage()
 		_, a, b := s.roles()
@@ -271,10 +271,10 @@ func playNoReplicaUp(t *testing.T, returning, groups int) {
 		s.must(s.Nodes[a].MoveLead(s.t.Context(), cluster.NodeID(a)))
 		commitFor(1)
 
-		full.Store(true)
+		free.Store(roomForReads)
 		time.Sleep(3 * time.Second)
 		s.on(s.leader, sound(readgate.SessionID)+" get "+kept+" => v1 kept")
-		full.Store(false)
+		free.Store(plenty)
 
 		s.Crash(members...)
 		for _, i := range members {

@@ -37,6 +37,8 @@ type watch struct {
 func (n *Node) stalledFor() time.Duration {
 	if waited := time.Duration(n.watch.diskWait.Load()); waited >= timing.StalledAfter {
 		return waited
+	} else if n.room.Waits() { // which will not pass by itself
+		return timing.StalledAfter
 	}
 	return 0
 }

@@ -139,5 +139,4 @@ func (s *Store) serveQueries() {
 	rpc.OnCall(s.RPC, rpc.NodeRecord, s.serveNodeRecord)
 	serve[namesQuery, namesPage](s, rpc.Names)
 	rpc.OnCall(s.RPC, rpc.NodeNames, s.serveNodeNames)
-	rpc.OnCall(s.RPC, rpc.Plea, s.hearPlea)
 }

@@ -1,25 +1,33 @@
 package replica
 
-// Tombstones cannot be dropped, so commits would in the end fill any disk, and a node whose disk is full exits.
-// While the other replicas have room that costs only the node. Otherwise the node asks all gateways to refuse
-// agents' commits, which leaves the operator a cluster in which to add space or retire epochs.
+// Tombstones cannot be dropped, and every read is stored, so agents would in the end fill any disk. A node whose disk is full waits.
+// While the other replicas have room that costs only the node. Otherwise the node asks all gateways to refuse agents' commits,
+// and later their reads, which leaves the operator a cluster in which to add space, purge or retire epochs.
 
 import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
+	"readgate/internal/replica/staging"
 )
 
-// A node repeats its plea for as long as it holds, so none has to be withdrawn.
-const pleadEvery, pleaLasts = time.Second, 5 * time.Second
+const (
+	// A node repeats its plea for as long as it holds, so none has to be withdrawn.
+	pleadEvery, pleaLasts = time.Second, 5 * time.Second
+	// tightLookEvery is how often it looks at a disk that is nearly out of room.
+	tightLookEvery = 100 * time.Millisecond
+)
 
-// A plea comes from a node that is out of room. Needed is set if some partition has no majority without it.
+// A plea comes from a node that is out of room. Needed is set if the members, or some partition, have no majority without it.
 type plea struct {
 	From   cluster.NodeID
 	Needed bool
@@ -36,45 +44,84 @@ type pleaAnswer struct{ HasRoom bool }
 
 func (a *pleaAnswer) Fields(c *wire.Codec) { c.Bool(&a.HasRoom) }
 
-// OutOfRoom returns a node that the cluster cannot do without, and whose disk is about to fill, if there is one.
-func (s *Store) OutOfRoom() (cluster.NodeID, bool) {
+// A Shortage is the cluster's lack of room for one kind of work.
+type Shortage struct {
+	node  *Config
+	kind  rpc.Kind
+	since cluster.Version
+	lacks func(vfs.DiskUsage) bool
+	plea  atomic.Pointer[plea] // the last that was heard from a node that is needed
+}
+
+func (s *Shortage) init(node *Config, kind rpc.Kind, since cluster.Version, lacks func(vfs.DiskUsage) bool) {
+	s.node, s.kind, s.since, s.lacks = node, kind, since, lacks
+	rpc.OnCall(node.RPC, kind, s.hear)
+}
+
+// On returns a node that the cluster cannot do without, and whose disk has no room for such work, if there is one.
+func (s *Shortage) On() (cluster.NodeID, bool) {
 	if p := s.plea.Load(); p != nil && time.Since(p.heard) < pleaLasts {
 		return p.From, true
 	}
 	return cluster.NoNode, false
 }
 
-func (s *Store) hearPlea(_ context.Context, p *plea) (*pleaAnswer, error) {
+func (s *Shortage) look() (tight, lacks bool) {
+	disk, err := s.node.Env.FS.GetDiskUsage(s.node.Env.Dir)
+	return err == nil && staging.Tight(disk), err == nil && s.lacks(disk)
+}
+
+func (s *Shortage) hear(_ context.Context, p *plea) (*pleaAnswer, error) {
 	if p.Needed {
 		s.plea.Store(&plea{From: p.From, heard: time.Now()})
 	}
-	return &pleaAnswer{HasRoom: !s.stager.Exhausted()}, nil
+	_, lacks := s.look()
+	return &pleaAnswer{HasRoom: !lacks}, nil
 }
 
 // plead tells all nodes whenever this one is out of room, until ctx ends. Each round's answers decide the next plea.
-func (s *Store) plead(ctx context.Context) {
-	for needed := false; wait.For(ctx, pleadEvery); {
-		m := s.Directory.Map()
-		if m == nil || !s.stager.Exhausted() {
-			needed = false
-			continue
+// A node whose disk has stalled says nothing: it counts as silent, and its map may be from long ago.
+func (s *Shortage) plead(ctx context.Context) {
+	needed := false
+	for pause := tightLookEvery; wait.For(ctx, pause); {
+		m, was := s.node.Directory.Map(), needed
+		tight, lacks := s.look()
+		switch needed, pause = false, pleadEvery; {
+		case m == nil || s.node.Directory.Version() < s.since || s.node.Peer.Stalled() > 0:
+		case lacks:
+			roomy := s.pleadTo(ctx, m.Nodes, plea{From: s.node.Self.ID, Needed: was})
+			if needed = isNeeded(m, s.node.Self.ID, roomy); needed && !was {
+				pause = 0
+			}
+		case tight:
+			pause = tightLookEvery
 		}
-		roomy := s.pleadTo(ctx, m.Nodes, plea{From: s.Self.ID, Needed: needed})
-		needed = slices.ContainsFunc(m.Partitions, func(p cluster.Partition) bool {
-			others := slices.DeleteFunc(slices.Clone(p.Replicas), func(id cluster.NodeID) bool { return !slices.Contains(roomy, id) })
-			return slices.Contains(p.Replicas, s.Self.ID) && len(others) <= len(p.Replicas)/2
-		})
 	}
 }
 
+// isNeeded reports whether a node is among some members or replicas of which no majority has room.
+func isNeeded(m *cluster.Map, self cluster.NodeID, roomy []cluster.NodeID) bool {
+	neededBy := func(all []cluster.NodeID) bool {
+		others := slices.DeleteFunc(slices.Clone(all), func(id cluster.NodeID) bool { return !slices.Contains(roomy, id) })
+		return slices.Contains(all, self) && len(others) <= len(all)/2
+	}
+	var members []cluster.NodeID
+	for i := range m.Nodes {
+		if m.Nodes[i].MemberID != 0 {
+			members = append(members, m.Nodes[i].ID)
+		}
+	}
+	return neededBy(members) || slices.ContainsFunc(m.Partitions, func(p cluster.Partition) bool { return neededBy(p.Replicas) })
+}
+
 // pleadTo returns those of the nodes that answer that they have room.
-func (s *Store) pleadTo(ctx context.Context, nodes []cluster.Node, p plea) (roomy []cluster.NodeID) {
+func (s *Shortage) pleadTo(ctx context.Context, nodes []cluster.Node, p plea) (roomy []cluster.NodeID) {
 	hasRoom := make([]bool, len(nodes))
 	var calls sync.WaitGroup
 	for i := range nodes {
 		calls.Go(func() {
 			var a pleaAnswer
-			hasRoom[i] = s.RPC.Call(ctx, pleadEvery, nodes[i].Address, rpc.Plea, new(p), &a) == nil && a.HasRoom
+			hasRoom[i] = s.node.RPC.Call(ctx, pleadEvery, nodes[i].Address, s.kind, new(p), &a) == nil && a.HasRoom
 		})
 	}
 	calls.Wait()

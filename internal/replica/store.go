@@ -87,6 +87,9 @@ type Budgets struct {
 // A Store is all of one node's replicas.
 type Store struct {
 	Config
+	// While these are on, gateways refuse agents' commits, and their reads and resets.
+	NoRoomForCommits, NoRoomForReads Shortage
+
 	db      *pebble.DB
 	blobs   *blob.Store
 	flusher pebbledb.Flusher
@@ -107,11 +110,10 @@ type Store struct {
 	logTime      atomic.Int64
 	appliedBytes atomic.Int64
 	passers      passers
-	loadedBytes  atomic.Int64         // the sum of the replicas'
-	keptBytes    atomic.Int64         // likewise
-	freeBytes    atomic.Int64         // of the disk
-	plea         atomic.Pointer[plea] // the last that was heard from a node that is needed
-	historyLimit atomic.Value         // the HistoryLimit that was last met
+	loadedBytes  atomic.Int64 // the sum of the replicas'
+	keptBytes    atomic.Int64 // likewise
+	freeBytes    atomic.Int64 // of the disk
+	historyLimit atomic.Value // the HistoryLimit that was last met
 	// backlogs guards every replica's backlog. It is taken after a replica's mutex, and only briefly.
 	backlogs     sync.Mutex
 	fullBacklogs fullBacklogs
@@ -256,6 +258,8 @@ func Open(cfg Config) (*Store, error) {
 	s.stager.Orphans.SuspectAll()
 	s.bells.sweep.ring()
 	s.serveQueries()
+	s.NoRoomForCommits.init(&s.Config, rpc.Plea, cluster.OldestVersion, staging.TooFullForCommits)
+	s.NoRoomForReads.init(&s.Config, rpc.LastPlea, 10, staging.TooFullForReads)
 	s.copies.Serve(s.RPC, s.tombstones, s.pinForCopy, s.giveWay)
 	return s, nil
 }
@@ -279,7 +283,7 @@ func (s *Store) loadReplicas() error {
 
 // Start begins the store's background work.
 func (s *Store) Start() {
-	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.plead, s.reclaimSheets} {
+	for _, work := range []func(context.Context){s.follow, s.keep, s.collectAll, s.warmAll, s.fillBodies, s.keepTombstones, s.place, s.repair, s.measureRebuilds, s.scrub, s.countLosses, s.sweep, s.NoRoomForCommits.plead, s.NoRoomForReads.plead, s.reclaimSheets} {
 		s.workers.Go(func() { work(s.running) })
 	}
 	for range drainers {

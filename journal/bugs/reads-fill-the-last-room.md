@@ -1,6 +1,6 @@
 # reads-fill-the-last-room
 
-Status: open.
+Status: fixed.
 
 **Found by** the independent test of the system's limits, by a model.
 
@@ -8,12 +8,14 @@ Status: open.
 
 **Cause.** [The refusal](tombstones-fill-the-disk.md) covers only commits and hand-offs. Every read is still logged and stored, and sessions are pruned by `--session-budget` alone, whatever the disk has.
 
-**No fix has been built.** These were weighed:
+And every store took a write that found no room for a failed disk.
 
-| option | what it needs |
-|---|---|
-| Refuse reads below a last margin | A second level in the nodes' plea, and so a new version. The docs and two tests promise that reads go on, with 1 MiB free. It is the likeliest fix. |
-| Lower the budget of sessions to what is left | Agents would lose their sessions. Pruned names still leave tombstones, and the database frees room only by a compaction, which takes some. |
-| A file in reserve, which a node deletes when it starts on a full disk | It would let the nodes start again, but not keep them up. |
+**Fix.** From version 10, agents' reads and resets get 503 once a disk that the cluster needs has under 128 MiB or a fortieth free. At any version a node keeps a reserve, puts off compactions and copies, and at last waits for room.
+[Full disks](../full-disks.md) has the design, the siblings and the costs.
 
-**Test.** `TestReadsTakeNoMoreRoomOnDisksThatAreAboutToFill` in `internal/node`, expected to fail.
+**Result.** The same script made 366,000 reads, which were then refused. The disks stayed at 125 MiB for the remaining 100 s, and no node exited.
+
+**A slip.** The new call first shared its name in the metrics with the old one, so `/metrics` answered 500 while reads were refused. The script showed that, and `TestPurposesAreDistinct` would have.
+
+**Tests.** In `internal/node`: `TestReadsTakeNoMoreRoomOnDisksThatAreAboutToFill`, `TestNodesRunAndStartOnDisksThatAnotherProgramHasFilled` and `TestALeaderWhoseDiskStaysFullWaitsAndHandsOver`.
+The first was the marked test. It now has three nodes, and allows no growth at all. Three older tests that expect reads while commits are refused have 200 MiB free, where they had 1 MiB.

@@ -123,6 +123,8 @@ const (
 	Summary // all nodes' marks, from the leader
 	Claim   // a question to the leader for the nodes that have some flags
 
+	LastPlea // a Plea from a node that has no room for reads either; it needs version 10
+
 	kinds
 )
 

@@ -93,6 +93,7 @@ var kindNames = map[Kind]string{
 	Summary:        "summary",
 	Claim:          "claim",
 	Plea:           "plea",
+	LastPlea:       "last_plea",
 	Tokens:         "tokens",
 	Places:         "places",
 	Consult:        "consult",

@@ -16,6 +16,7 @@ import (
 	"readgate/internal/net/wire"
 	"readgate/internal/replica/route"
 	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/room"
 )
 
 // syncEveryBytes of a table are handed to the disk at a time, so that its last sync does not hold up the log's.
@@ -106,7 +107,7 @@ func (c *copying) copyRecords() (err error) {
 }
 
 func (c *copying) copyRange(pages *pager, path string) error {
-	file, err := c.Scratch.FS.Create(path, vfs.WriteCategoryUnspecified)
+	file, err := c.Scratch.FS.Create(path, room.CanWait)
 	if err != nil {
 		return c.onDisk(err)
 	}
@@ -116,7 +117,7 @@ func (c *copying) copyRange(pages *pager, path string) error {
 
 // onDisk stops the node if its own disk has failed.
 func (c *copying) onDisk(err error) error {
-	if err != nil {
+	if err != nil && !errors.Is(err, room.ErrPutOff) {
 		c.Scratch.Fatal(err)
 	}
 	return err

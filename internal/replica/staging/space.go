@@ -16,7 +16,7 @@ const (
 
 // Space is what a node's disk has room for.
 type Space struct {
-	tight, low, full, exhausted atomic.Bool
+	tight, low, full atomic.Bool
 	// NoteDisk owns these.
 	lastLow time.Time
 	fullFor time.Duration
@@ -25,7 +25,6 @@ type Space struct {
 // NoteDisk takes a new reading. Only one goroutine at a time may call it.
 func (s *Space) NoteDisk(disk vfs.DiskUsage) {
 	s.tight.Store(Tight(disk))
-	s.exhausted.Store(disk.AvailBytes < reserveOf(disk)/2)
 	low := disk.AvailBytes < reserveOf(disk)
 	switch s.low.Store(low); {
 	case low:
@@ -40,9 +39,6 @@ func (s *Space) NoteDisk(disk vfs.DiskUsage) {
 // LowDisk reports whether blobs are being refused.
 func (s *Space) LowDisk() bool { return s.low.Load() }
 
-// Exhausted reports whether half of the reserve has gone too, although blobs are being refused.
-func (s *Space) Exhausted() bool { return s.exhausted.Load() }
-
 // Full reports whether the node should be given no partitions. That outlasts LowDisk:
 // a move that is called off frees room, and would otherwise begin again at once.
 func (s *Space) Full() bool { return s.full.Load() }
@@ -52,3 +48,9 @@ func reserveOf(disk vfs.DiskUsage) uint64 { return min(reserveBytes, disk.TotalB
 
 // Tight reports whether a disk has too little room for its node to be given partitions again.
 func Tight(disk vfs.DiskUsage) bool { return disk.AvailBytes < 2*reserveOf(disk) }
+
+// TooFullForCommits reports whether half of the reserve has gone too, although blobs are being refused.
+func TooFullForCommits(disk vfs.DiskUsage) bool { return disk.AvailBytes < reserveOf(disk)/2 }
+
+// TooFullForReads reports whether half of the rest has gone. What is left is for checkpoints, compactions and operators.
+func TooFullForReads(disk vfs.DiskUsage) bool { return disk.AvailBytes < reserveOf(disk)/4 }

@@ -111,6 +111,7 @@ func (d directory) recover(n name, newest bool) (_ *segment, entries []entry, er
 	if err != nil {
 		return nil, nil, err
 	}
+	d.unreserve(n, info)
 	seg := &segment{name: n, fileBytes: info.Size()}
 	entries, seg.indexBytes, err = d.readIndex(n)
 	if errors.Is(err, errDamaged) || pebbledb.Unreadable(err) {

@@ -18,6 +18,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"readgate/internal/storage/room"
 )
 
 // ErrDamaged marks an error that is the fault of the files, not of the device.
@@ -91,6 +93,10 @@ func Open(env Env, options *pebble.Options) (*pebble.DB, error) {
 	options.FormatMajorVersion = pebble.FormatValueSeparation
 	options.MemTableSize = min(options.MemTableSize, maxMemTableBytes)
 	failed := func(err error) {
+		if errors.Is(err, room.ErrPutOff) {
+			env.Logger.Warn("the database cannot be compacted for now", "error", err)
+			return
+		}
 		if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) { // which says nothing of the disk, and passes
 			env.Logger.Warn("the database cannot open a file, and will try again", "error", err)
 		} else {

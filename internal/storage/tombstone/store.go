@@ -12,6 +12,7 @@ import (
 	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/storage/pebbledb"
+	"readgate/internal/storage/room"
 )
 
 // Options describe a node's store.
@@ -125,7 +126,7 @@ func (s *Store) Run(ctx context.Context, damaged func()) {
 		}
 		switch {
 		case err == nil || ctx.Err() != nil:
-		case errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
+		case errors.Is(err, room.ErrPutOff), errors.Is(err, syscall.ENOSPC), errors.Is(err, syscall.EMFILE), errors.Is(err, syscall.ENFILE):
 			s.Logger.Warn("tombstones cannot be filed for now", "error", err)
 			rest = retryAfter
 			s.wake()

@@ -8,6 +8,7 @@ import (
 
 	"readgate/internal/base/assert"
 	"readgate/internal/storage/durable"
+	"readgate/internal/storage/room"
 )
 
 const (
@@ -26,7 +27,7 @@ type draft struct {
 }
 
 func (s *Store) newDraft(name string) (*draft, error) {
-	file, err := s.FS.Create(s.path(name+draftSuffix), vfs.WriteCategoryUnspecified)
+	file, err := s.FS.Create(s.path(name+draftSuffix), room.CanWait)
 	return &draft{store: s, name: name, file: file}, err
 }
 

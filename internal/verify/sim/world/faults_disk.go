@@ -32,12 +32,12 @@ func (w *world) slowDisk() {
 	h.disk.slowBy = 0
 }
 
-// roomForCommitsBytes is free space at which a node refuses bodies. With none it refuses all commits.
-const roomForCommitsBytes = 300 << 20
+// roomForCommitsBytes is free space at which a node refuses bodies. With roomForReadsBytes it refuses all commits, and with none reads too.
+const roomForCommitsBytes, roomForReadsBytes = 300 << 20, 200 << 20
 
 func (w *world) fillDisks() {
 	hosts, full := w.victims(), chance(0.6)
-	leftBytes := pick[uint64](0, roomForCommitsBytes)
+	leftBytes := pick[uint64](0, roomForReadsBytes, roomForCommitsBytes)
 	w.logf("%v show %d bytes free; writes fail: %v", hosts, leftBytes, full)
 	for _, h := range hosts {
 		h.disk.nearlyFull, h.disk.full, h.disk.leftBytes = true, full, leftBytes
