@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/gateway"
+	"readgate/internal/net/rpc"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/storage/room/roomtest"
@@ -63,26 +64,35 @@ func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
 
 func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) {
 	free := &roomyDisks()[0]
-	var frames atomic.Int64
-	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) {
-		cfg.FS, cfg.Network = withRoom{cfg.FS, free}, countedNetwork{cfg.Network, &frames}
-	}}, func(s *stage) {
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, free} }}, func(s *stage) {
 		_, follower, _ := s.roles()
 		g := s.Nodes[follower].Gateway()
 		s.Run("ann put a one => accepted v1\nbob get a => v1 one")
 		free.Store(roomForReads)
 		time.Sleep(10 * time.Second)
 		const commits, gap = 500, 10 * time.Millisecond
-		frames.Store(0)
-		time.Sleep(commits * gap)
-		idle := frames.Swap(0)
-		for i := range commits {
-			defer g.Arrive(time.Now()).Close() // as for a body that follows its head
-			s.on(follower, fmt.Sprintf("bob put a two key=%d => unavailable", i))
-			time.Sleep(gap)
+		frames := func(meanwhile func()) (n int) {
+			for kind, sent := range s.measure(meanwhile) {
+				if kind != rpc.Submission && kind != rpc.Verdicts { // barriers that leave at one instant share these as the scheduler has it
+					n += sent.frames
+				}
+			}
+			return n
 		}
-		// Each of the two other nodes is told of a refused commit, and answers. A round of the log takes at least as many frames again.
-		if each := float64(frames.Load()-idle) / commits; each > 7 {
+		idle := frames(func() { time.Sleep(commits * gap) })
+		var arrivals []*gateway.Arrival
+		busy := frames(func() {
+			for i := range commits {
+				arrivals = append(arrivals, g.Arrive(time.Now())) // as for a body that follows its head
+				s.on(follower, fmt.Sprintf("bob put a two key=%d => unavailable", i))
+				time.Sleep(gap)
+			}
+		})
+		for _, arrival := range arrivals {
+			defer arrival.Close()
+		}
+		// The two other nodes are told of a refused commit, and the leader of its flag. A round of the log takes at least four frames more.
+		if each := float64(busy-idle) / commits; each > 6 {
 			s.t.Errorf("a refused commit took %.1f frames", each)
 		}
 		if reasons := s.Nodes[follower].Reasons(); !reasons.Has(node.OutOfRoom) {
