@@ -119,10 +119,26 @@ func (b *bill) mayStay(work int) bool { return work <= quickWork && b.pass.TryWo
 
 // payForReads charges for the reads in the commit's view, if there are more than before.
 func (w *witness) payForReads(ctx context.Context) error {
+	if w.view.Outcome != nil {
+		w.bill.pass.NoteReads(max(0, len(w.view.Reads)-admission.FreeReads))
+		return nil
+	}
+	return payForSoMany(ctx, w, len(w.view.Reads))
+}
+
+// payForUnpacking comes before the commit's first view, which may take thousands of reads out of a pack.
+func payForUnpacking(ctx context.Context, w *witness) error {
+	if reads := w.g.sessions.Unpacks(w.session, admission.FreeReads); reads > 0 {
+		return payForSoMany(ctx, w, reads)
+	}
+	return nil
+}
+
+func payForSoMany(ctx context.Context, w *witness, reads int) error {
 	b := &w.bill
-	b.pass.NoteReads(max(0, len(w.view.Reads)-admission.FreeReads))
-	more := len(w.view.Reads) - admission.FreeReads - b.reads
-	if more <= 0 || w.view.Outcome != nil {
+	b.pass.NoteReads(max(0, reads-admission.FreeReads))
+	more := reads - admission.FreeReads - b.reads
+	if more <= 0 {
 		return nil
 	}
 	b.reads += more

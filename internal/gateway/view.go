@@ -19,7 +19,10 @@ func (w *witness) firstLook(ctx context.Context, atLeast readgate.Position) erro
 	if w.intent.Take == nil { // which has yet to choose its writes
 		w.writes = w.intent.Writes
 	}
-	err := w.takeLatestView(ctx, atLeast)
+	err := payForUnpacking(ctx, w)
+	if err == nil {
+		err = w.takeLatestView(ctx, atLeast)
+	}
 	if err == nil {
 		err = w.adoptView(ctx)
 	}

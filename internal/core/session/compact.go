@@ -199,10 +199,12 @@ func eachNamedBy(d *event.Decision, visit func(readgate.Subject)) bool {
 // Unpack makes a record of a shard's read, if that is packed.
 func (c *Compact) Unpack(shard string) {
 	if c.packed.Pack != nil {
+		c.packed.Out = slices.Clip(c.packed.Out)
 		c.unpackHash(event.HashOfShard(readgate.ShardID(shard)))
 	}
 }
 
+// unpackHash inserts into the list Out, which a view may share. So that must first be clipped.
 func (c *Compact) unpackHash(hash event.ShardHash) {
 	p := &c.packed
 	index, found := p.Hashes.Find(hash)
@@ -211,7 +213,7 @@ func (c *Compact) unpackHash(hash event.ShardHash) {
 	}
 	place, isOut := slices.BinarySearch(p.Out, uint16(index))
 	for ; !isOut && index < len(p.numbers) && p.Hashes.At(index) == hash; index, place = index+1, place+1 {
-		p.Out = slices.Insert(slices.Clip(p.Out), place, uint16(index)) // a view may share the list
+		p.Out = slices.Insert(p.Out, place, uint16(index))
 		for number, read := range p.from(int(p.numbers[index]) / blockReads) {
 			if number == int(p.numbers[index]) {
 				//sim:probe read taken out of a pack
@@ -247,6 +249,7 @@ func (c *Compact) Packed() *Packed {
 
 // Check takes out the packed reads that may have been written since Packed.Since. Those have been found as of a later position.
 func (c *Compact) Check(written iter.Seq[event.ShardHash], through readgate.Position) {
+	c.packed.Out = slices.Clip(c.packed.Out)
 	for hash := range written {
 		//sim:plant written-read-stays-packed skip
 		c.unpackHash(hash)
