@@ -1,5 +1,5 @@
 // Command where shows where a cluster's time goes. One verb samples a node and its machine
-// into a file, and the other turns such files into tables. See ../README.md.
+// into a file, and the others turn such files into tables. See ../README.md.
 package main
 
 import (
@@ -25,6 +25,8 @@ func main() {
 	from := pflag.Duration("from", 0, "report: begin so long after the start")
 	to := pflag.Duration("to", 0, "report: end then (default the last sample)")
 	row := pflag.Duration("row", 10*time.Second, "report: the time in each row of the timeline")
+	series := pflag.StringArray("series", []string{"process_resident_memory_bytes", "disk_used_bytes", "database_bytes", "blob_bytes", "session_bytes", "log_bytes"},
+		"levels: a metric to show over time, such as verdicts_total,verdict=accepted; repeatable")
 	pflag.Parse()
 	rig.Main(func(ctx context.Context) error {
 		switch verb, files := pflag.Arg(0), pflag.Args()[min(1, pflag.NArg()):]; {
@@ -34,7 +36,9 @@ func main() {
 			return s.run(ctx, files[0], *every)
 		case verb == "report" && len(files) > 0 && *row > 0:
 			return report(os.Stdout, files, *start, *from, *to, *row)
+		case verb == "levels" && len(files) > 0 && *row > 0:
+			return levels(os.Stdout, files, *series, *start, *from, *to, *row)
 		}
-		return errors.New("usage: where sample [flags] FILE, or where report [flags] FILE...; --help lists the flags")
+		return errors.New("usage: where sample [flags] FILE, or where report|levels [flags] FILE...; --help lists the flags")
 	})
 }
