@@ -67,8 +67,5 @@ func (p *period) mean(series string) float64 {
 	if strings.Contains(name, "_bytes") {
 		scale = 1e-6
 	}
-	if name == "disk_used_bytes" {
-		return scale * (of.sum("disk_size_bytes") - of.sum("disk_free_bytes"))
-	}
 	return scale * of.sum(name, parts[1:]...)
 }

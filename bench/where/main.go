@@ -25,7 +25,7 @@ func main() {
 	from := pflag.Duration("from", 0, "report: begin so long after the start")
 	to := pflag.Duration("to", 0, "report: end then (default the last sample)")
 	row := pflag.Duration("row", 10*time.Second, "report: the time in each row of the timeline")
-	series := pflag.StringArray("series", []string{"process_resident_memory_bytes", "disk_used_bytes", "database_bytes", "blob_bytes", "session_bytes", "log_bytes"},
+	series := pflag.StringArray("series", []string{"process_resident_memory_bytes", "disk_free_bytes", "database_bytes", "blob_bytes", "session_bytes", "log_bytes"},
 		"levels: a metric to show over time, such as verdicts_total,verdict=accepted; repeatable")
 	pflag.Parse()
 	rig.Main(func(ctx context.Context) error {
