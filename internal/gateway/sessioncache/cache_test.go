@@ -91,6 +91,26 @@ func TestKeyIsNotCalledNewUnlessAllWereListed(t *testing.T) {
 	})
 }
 
+func TestASessionsKeysAreGivenUpAtTheirLimit(t *testing.T) {
+	listed := &replica.Past{KeysListed: true}
+	for hash := range event.KeyHash(maxKeys) {
+		listed.Keys = append(listed.Keys, hash)
+	}
+	key := readgate.KeyID(agent, "one more")
+	for how, addKey := range map[string]func(*keys){
+		"used":   func(k *keys) { k.use(key) },
+		"listed": func(k *keys) { k.add(&replica.Past{KeysListed: true, Keys: []event.KeyHash{event.HashOfKey(key)}}) },
+	} {
+		var k keys
+		if k.add(listed); !k.lack(key) {
+			t.Fatal("the key is not new at the limit")
+		}
+		if addKey(&k); cap(k.hashes) > 0 || k.lack(key) {
+			t.Errorf("with one more key %s, it has %d hashes, and calls that key new: %v", how, len(k.hashes), k.lack(key))
+		}
+	}
+}
+
 func TestSessionsShareAFetchAndKeepToTheBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const budgetBytes, sessions = 1 << 20, 20_000

@@ -26,6 +26,8 @@ const (
 	maxShortReads = 12
 	// A larger baseline counts as a long session, also if the entry has no state.
 	maxShortBaselineBytes = 2 << 10
+	// maxKeys is as many as a replica lists. Each key of a session that has used more is looked up there.
+	maxKeys = 1 << 16
 )
 
 // An entry is what a gateway knows of one session.
@@ -292,12 +294,20 @@ func (k *keys) add(past *replica.Past) {
 		k.hashes = append(k.hashes, past.Keys...)
 		slices.Sort(k.hashes)
 		k.hashes = slices.Compact(k.hashes)
+		k.bound()
 	}
 }
 
 func (k *keys) use(key readgate.ID) {
 	if i, found := slices.BinarySearch(k.hashes, event.HashOfKey(key)); !found && !k.unknown {
 		k.hashes = slices.Insert(k.hashes, i, event.HashOfKey(key))
+		k.bound()
+	}
+}
+
+func (k *keys) bound() {
+	if len(k.hashes) > maxKeys {
+		*k = keys{unknown: true}
 	}
 }
 
