@@ -153,6 +153,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [few-servers](few-servers.md), [many-servers](many-servers.md) | How few separate servers carry the peak, and does the rate grow with their number? |
 | | [fleet-target](fleet-target.md) | What does a real fleet look like, and what did it cost on one machine? |
 | | [twelve-servers](twelve-servers.md) | Do twelve servers keep a large fleet's waits for an hour? |
+| | [fleet-hour](fleet-hour.md) | Do they now carry that fleet for an hour, through a wipe and a power cut? |
 | | [a-million-sessions](a-million-sessions.md) | What do 120 servers carry for a million sessions, and what ends it? |
 | | [sixty-servers](sixty-servers.md) | What does the roll call cost on sixty servers? |
 | The code | [layout](layout.md) | Where are the packages cut, and where do timeouts live? |

@@ -17,6 +17,9 @@ The next request took 770 ms, so the acknowledgement was probably held up as lon
 
 If so, the node did what [the guarantees](../../docs/guarantees.md#when-a-fetch-is-delivered) say, and rejected in doubt. But the checker allows for that only if the fetch itself took half a second.
 
+**Traced.** In [a later run on twelve servers](../fleet-hour.md#the-second-run) the nodes logged each take-back. Its history had two such rejections, and both fetches had been taken back after 0.8 s with no acknowledgement. Their client had had them after 0.14 s.
+All 340 take-backs of that run were for a missing acknowledgement, and none for a reset. The earlier runs' cases still have only their form.
+
 **Reproduced.** On three real nodes, a firewall dropped a client's acknowledgement of a first fetch, and its further packets for 0.7 s. The fetch took 4 ms and the next request 860. The commit was then rejected for a take-back, in two runs of two. It was accepted in both runs without the drop.
 
 **Why the node takes it back.** After half a second it has sent the same packets, and has heard nothing, in both of these.
