@@ -73,3 +73,14 @@ A merge from four unparsed texts takes twice the CPU. These are the medians of t
 | a log of 500 plain lines | 30 µs | 32 µs |
 
 Three of 66 earlier cases by plain GET and PUT are now rejected. Two rewrite every bullet. In the third, eight agents move entries at random from old copies, so an entry's two neighbours have often changed sides.
+
+## The plain team on quiet cores
+
+Three alternating runs of seven of the team's minutes, release 9 against `03d648bc`, in tasks a minute. No run had an unsound accept or a lost update.
+
+| after a 409 its agents | release 9 | with the audit |
+|---|---|---|
+| fetch what it names | 99.1, 98.7, 98.6 | 105.1, 99.0, 97.9 |
+| echo its receipt | 106.7, 110.9, 110.9 | 109.4, 108.9, 112.6 |
+
+The two builds are alike. But the budget was named by 107 to 138 rejections, against 63 to 73, and 49 to 62 plans were written only in part, against 1 to 4. These runs did not repeat the 148 that release 9 has made; their settings may differ.

@@ -23,7 +23,16 @@
 
 The last row is a limit of the method: a race's steps follow each other's answers, so a quicker build plays a shorter history.
 
-With those cures, one schedule of all 820 kept 3,463 rejections, and rejected 103 commits that the old build had accepted. Beside the last row, one agent of `late/20` passed in 1 schedule of 8, against 0 of 15 before. Its retry races a node that wakes from a pause of 400 ms, and two like agents of that race varied on the old build too. That was not traced further, and `-races '.*'` may fail on it.
+With those cures, one schedule of all 820 kept 3,463 rejections, and rejected 103 commits that the old build had accepted. Beside the last row, one agent of `late/20` passed in 1 schedule of 8, against 0 of 15 before. Its retry races a node that wakes from a pause of 400 ms, and two like agents of that race varied on the old build too.
+
+At `03d648bc` one schedule of all kept 3,464 rejections. Two races still vary, so `-races '.*'` may fail on them:
+
+| race | schedules in which it passes | what the log shows |
+|---|---|---|
+| `late/20` | 8 of 48 | The first copy lies in the socket of a paused node, and the retry is placed 26 ms after that wakes. By the code, the retry's node still takes it for absent, and does not wait. That is [kb7](bugs/kb7-retry-after-503.md). |
+| `members/44` | 2 of 12, and the old build played only one | Half a head waits for 4 s, and its rest comes 3 ms before the retry, just after all members have restarted. Agents of this kind varied on the old build too. The cause was not found. |
+
+A claim could leave out every node that has not answered, so that its flags count. That would close the first. But a dead node's flags for a balancer's address would then send back each commit by MCP, so it was not built.
 
 **The audit of skips** now fails a run only once the leader has placed the commit, and asks beside the commit, so that no flag gains time. Its first form failed seed 1005 wrongly: the copy that it had found got a final 422 before the leader's check. It now asks again before it fails. Seed 1074 was the audit's own slip too: it had noted the witnesses before they had their numbers. In four seeds, of which two had the register, it found the plant `register-has-no-flags`, and not `late-mark-passes`.
 
