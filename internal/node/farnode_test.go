@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"readgate/internal/net/rpc"
 	"readgate/internal/net/transport/memnet"
 	"readgate/internal/node/nodetest"
 )
@@ -47,4 +48,16 @@ func TestRetryAtAFarNodeIsDatedByItsFirstCopy(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMemberThatHearsNoOtherDoesNotTakeItsOwnWord(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		leader, next, _ := s.roles()
+		s.Run(readAndDecided)
+		s.lose(rpc.Doubts, anyNode, next)
+		s.lose(rpc.RollCall, next, anyNode)
+		s.turnAway(leader)
+		s.on(leader, "sleep 1s", "agent put order x => stale_read plan:v1>v3")
+		s.on(next, "agent get plan => v3 2", "sleep 500ms", "agent put plan old key=k => unavailable", "agent put plan new key=l => accepted v4")
+	})
 }

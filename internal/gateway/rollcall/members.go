@@ -10,6 +10,7 @@ import (
 
 	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
+	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 )
 
@@ -28,13 +29,19 @@ func (r *Roll) hearMembers(ctx context.Context, q *Inquiry, found *Findings, bef
 			return err
 		}
 		// One will do if the rest are out of reach. A witness that most members do not hear has told this node itself.
-		if unheard, members = r.unheardMembers(&q.Shortlist, found); len(unheard) < members {
+		unheard, members = r.unheardMembers(&q.Shortlist, found)
+		if r.teller.isMember() && !slices.ContainsFunc(found.Doubts, isHeardCopy) { // its own ignorance is nobody's word
+			members--
+		}
+		if len(unheard) < max(1, members) {
 			return nil
 		} else if !wait.For(ctx, timing.RetellEvery) {
 			return ctx.Err()
 		}
 	}
 }
+
+func isHeardCopy(d arrival.Doubt) bool { return !d.Dated && d.Call == 0 && d.Sighting.Kind == 0 }
 
 // unheardMembers returns those that a request has asked in vain, and the number of all.
 func (r *Roll) unheardMembers(list *Shortlist, found *Findings) (unheard []event.Server, members int) {
