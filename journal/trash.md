@@ -58,6 +58,6 @@ Nodes were also killed, paused and wiped during 5,277 acknowledged deletes. Afte
 
 - Some mistaken moves that got 400 now succeed, and must be undone.
 - A delete reads and stores its content once more. The median for 4 MiB went from 3.6, 4.0 and 4.7 ms to 29, 34 and 46 ms, in alternating runs. For 200 bytes and 20 kB both builds took about 46 ms in that test, for a reason that was not looked into, which hid any difference.
-- A delete frees no room for seven days, and no quota counts that. An agent that writes and deletes in a loop can get all S3 deletes refused, until an operator purges.
+- A delete frees no room for seven days, and no quota counts that. An agent that wrote and deleted in a loop could get all S3 deletes refused, until [sessions were given shares](bugs/one-agent-fills-the-trash.md).
 - Each entry leaves the name of a deleted shard for ever, also in backups.
 - A cut and a paste may be undone by half. That can reopen a task, or take a teammate's text out of the agents' sight until the operator brings it back.

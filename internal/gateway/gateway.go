@@ -57,6 +57,8 @@ type Gateway struct {
 	Config
 	Space quota.Space
 	Rates quota.Rates
+	// TrashShares needs package trashcan to count for it.
+	TrashShares *quota.TrashShares
 
 	arrivals      *arrival.Table
 	roll          *rollcall.Roll
@@ -90,7 +92,8 @@ func New(cfg Config) *Gateway {
 	g := &Gateway{Config: cfg, arrivals: arrival.NewTable(time.Now()), cache: content.New(cfg.Partitions)}
 	g.roll = rollcall.New(&cfg.Partitions.Self, cfg.Sequencer, cfg.RPC, cfg.Directory, g.arrivals, g.backUpNotice)
 	g.Space.Count, g.runs.arrivals = g.FolderSize, g.arrivals
-	g.makers = maker.Node{Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Merges: new(merge.Texts), Space: &g.Space, FindCommits: g.FindCommits}
+	g.TrashShares = quota.NewTrashShares(cfg.roomForTrash)
+	g.makers = maker.Node{TrashShares: g.TrashShares, Cache: g.cache, Partitions: cfg.Partitions, Texts: &g.texts, Merges: new(merge.Texts), Space: &g.Space, FindCommits: g.FindCommits}
 	g.dealing = dealing{deal.New(cfg.RPC, cfg.Directory), g.makers.Merges}
 	g.convoys = convoy.Station{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}
 	g.takes = take.Folders{Node: &g.makers, Sequencer: cfg.Sequencer, Directory: cfg.Directory}

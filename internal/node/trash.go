@@ -14,5 +14,6 @@ func (n *Node) tendTrash(ctx context.Context) {
 		return alive && leader.Address == n.cfg.Address
 	}
 	n.watchers.Go(func() { can.KeepExpiring(ctx, leads, n.cfg.Logger) })
+	n.watchers.Go(func() { can.KeepCounting(ctx) })
 	n.watchers.Go(func() { can.CoverOldNodes(ctx, n.cfg.ID, n.peer.Silent, n.cfg.Logger) })
 }

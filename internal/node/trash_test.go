@@ -139,6 +139,42 @@ func TestTheTrashLeavesRoomForWritesAndIsPurgedOnFullDisks(t *testing.T) {
 	})
 }
 
+func TestASessionThatFillsTheTrashLeavesRoomForOthersDeletes(t *testing.T) {
+	var free atomic.Uint64
+	free.Store(1<<30 + 36<<20)
+	play(t, nodetest.Options{Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, &free} }}, func(s *stage) {
+		content := make([]byte, 2<<20)
+		commit := func(session string, w readgate.Write) error {
+			outcome, err := s.Nodes[0].Gateway().Commit(s.t.Context(), gateway.CommitRequest{Session: session, Writes: []readgate.Write{w}})
+			if err == nil && outcome.Verdict != readgate.Accepted {
+				s.t.Fatalf("a commit gave %+v", outcome)
+			}
+			return err
+		}
+		writeAndDelete := func(session, shard string) error {
+			defer time.Sleep(time.Second)
+			s.must(commit(session, readgate.Write{Shard: shard, Content: content}))
+			return commit(session, removal(shard, readgate.TrashUntilExpired))
+		}
+		var err error
+		for i := 0; i < 30 && err == nil; i++ {
+			err = writeAndDelete("team/looper", fmt.Sprint("scratch", i))
+		}
+		if err == nil || !strings.Contains(err.Error(), "this session keeps") {
+			s.t.Fatalf("with 60 MiB in the trash and room for 36, a delete gave %v", err)
+		}
+		s.must(writeAndDelete("team/other", "old"))
+		var ids []trash.ID
+		s.must(trashcan.Can{Gateway: s.Nodes[0].Gateway()}.Each(s.t.Context(), func(string) bool { return true }, func(e trashcan.Entry) error {
+			ids = append(ids, e.ID)
+			return nil
+		}))
+		s.must(s.force(0, trashcan.Purges(ids)...))
+		_ = writeAndDelete("team/looper", "first") // which has the trash counted again
+		s.must(writeAndDelete("team/looper", "second"))
+	})
+}
+
 func TestAnOperatorRemovesAShardThatEveryNodeHasLost(t *testing.T) {
 	play(t, nodetest.Options{}, func(s *stage) {
 		s.Run("agent put plan " + marked("only") + " => accepted v1 \n agent append plan more => accepted v2")

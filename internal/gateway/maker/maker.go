@@ -24,11 +24,12 @@ import (
 
 // A Node is what a gateway's makers share.
 type Node struct {
-	Cache      *content.Cache
-	Partitions *replica.Store
-	Texts      *part.Texts
-	Merges     *merge.Texts
-	Space      *quota.Space
+	Cache       *content.Cache
+	Partitions  *replica.Store
+	Texts       *part.Texts
+	Merges      *merge.Texts
+	Space       *quota.Space
+	TrashShares *quota.TrashShares
 	// FindCommits looks into the record of commits, and gives nil for one that it lacks.
 	FindCommits func(context.Context, []record.Ref) ([]*record.Commit, error)
 

@@ -57,6 +57,11 @@ func (m *Maker) stageTrash(ctx context.Context, w *write) (*Version, error) {
 	label := trash.Label{
 		By: readgate.ShowSession(m.Intent.Session), Time: time.Now(), LogTime: m.Born, UntilPurged: w.Trash == readgate.TrashUntilPurged, ContentType: doc.ContentType,
 	}
+	if !readgate.IsSystemSession(m.Intent.Session) {
+		if refusal := m.node.TrashShares.Admit(label.Session(), len(doc.Content)); refusal != nil {
+			return nil, refusal
+		}
+	}
 	v := &Version{Shard: readgate.ShardID(name), Content: doc.Content, Revision: event.Revision{
 		Shard: name, Session: m.Intent.Session, ContentType: label.String(), Form: event.Inline, Bytes: len(doc.Content), Checksum: xxh3.Hash(doc.Content),
 	}}

@@ -54,3 +54,8 @@ func TooFullForCommits(disk vfs.DiskUsage) bool { return disk.AvailBytes < reser
 
 // TooFullForReads reports whether half of the rest has gone. What is left is for checkpoints, compactions and operators.
 func TooFullForReads(disk vfs.DiskUsage) bool { return disk.AvailBytes < reserveOf(disk)/4 }
+
+// RoomForTrash returns the bytes that a disk takes before it is Tight.
+func RoomForTrash(disk vfs.DiskUsage) int64 {
+	return max(0, int64(disk.AvailBytes)-int64(2*reserveOf(disk)))
+}

@@ -55,10 +55,13 @@ type Label struct {
 
 const labelType = "application/vnd.readgate.trash; "
 
-// String returns the stored form. It cuts a long session's name short, since an archive has 4 KiB for a shard's name and type.
+// Session returns By as it is stored. A long name is cut short, since an archive has 4 KiB for a shard's name and type.
+func (l Label) Session() string { return fmt.Sprintf("%.160s", l.By) }
+
+// String returns the stored form.
 func (l Label) String() string {
 	return labelType + url.Values{
-		"type": {l.ContentType}, "by": {fmt.Sprintf("%.160s", l.By)}, "time": {l.Time.UTC().Format(time.RFC3339Nano)},
+		"type": {l.ContentType}, "by": {l.Session()}, "time": {l.Time.UTC().Format(time.RFC3339Nano)},
 		"log-time": {l.LogTime.String()}, "expires": {strconv.FormatBool(!l.UntilPurged)},
 	}.Encode()
 }
