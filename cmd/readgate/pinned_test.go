@@ -25,6 +25,11 @@ type repeater struct {
 	copies []func()
 }
 
+// getsAStamp reports whether a request is a command's first change, which is only answered with a stamp.
+func getsAStamp(r *http.Request) bool {
+	return r.Method != http.MethodGet && r.Header.Get(adminapi.CommandStampHeader) == adminapi.NoStamp
+}
+
 // newRepeater calls meanwhile before it passes on each of the first few writes.
 func newRepeater(t *testing.T, node string, writes int, meanwhile func()) *repeater {
 	target, err := url.Parse(node)
@@ -39,7 +44,7 @@ func newRepeater(t *testing.T, node string, writes int, meanwhile func()) *repea
 			again.Body = io.NopCloser(bytes.NewReader(body))
 			forward.ServeHTTP(w, again)
 		}
-		if r.Method != http.MethodGet {
+		if r.Method != http.MethodGet && !getsAStamp(r) {
 			if p.copies = append(p.copies, func() { send(httptest.NewRecorder()) }); len(p.copies) <= writes {
 				meanwhile()
 			}

@@ -5,7 +5,11 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"readgate/internal/server/adminapi"
 )
@@ -26,4 +30,40 @@ func TestASlowCommandFailsIfItLeavesWhatMayHaveComeBeforeIt(t *testing.T) {
 	typeIn(t, "", "Reverted 1 shard", "revert", "--session", "ann", "--since", "1h", "--yes")
 	typeIn(t, "", "error: .*left 1 .*run it again", "trash", "purge", "plan", "--yes", "--url", proxy.URL)
 	typeIn(t, "", "^Purged 1 version", "trash", "purge", "plan", "--yes")
+}
+
+// holdingProxy returns the URL of a proxy that holds one of its changes, by number, until the operator has gone on.
+func holdingProxy(t *testing.T, node string, held int32, goOn func()) string {
+	target, err := url.Parse(node)
+	must(t, err)
+	var changes atomic.Int32
+	forward := httputil.NewSingleHostReverseProxy(target)
+	proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet && changes.Add(1) == held {
+			time.Sleep(600 * time.Millisecond)
+			goOn()
+		}
+		forward.ServeHTTP(w, r)
+	}))
+	t.Cleanup(proxy.Close)
+	return proxy.URL
+}
+
+func TestACommandWhoseChangeAProxyHasHeldUndoesNoLaterOne(t *testing.T) {
+	node, dir := upAlone(t), t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, "plan"), []byte("late"), 0o600))
+	const refused = "(?s)error: .*held up"
+	for _, held := range []int32{1, 2} {
+		proxy := holdingProxy(t, node, held, func() { typeIn(t, "corrected", "", "put", "plan", "--force") })
+		typeIn(t, "", refused, "import", dir, "--force", "--url", proxy)
+		typeIn(t, "", "^corrected$", "get", "plan")
+
+		proxy = holdingProxy(t, node, held, func() { typeIn(t, "", "", "cluster", "set", "--observe=false") })
+		typeIn(t, "", refused, "cluster", "set", "--observe=true", "--url", proxy)
+
+		ask(http.MethodGet, node+"/s/ann/v1/shards/earlier", "")
+		proxy = holdingProxy(t, node, held, func() { ask(http.MethodGet, node+"/s/ann/v1/shards/budget", "") })
+		typeIn(t, "", "", "session", "reset", "ann", "--url", proxy)
+		typeIn(t, "", "^Reset ann", "session", "reset", "ann") // which is refused if no read counts
+	}
 }

@@ -111,7 +111,8 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) err
 }
 
 // Open sends a request and returns its answer, if that is a success. The path
-// is percent-encoded, and may have a query. The caller closes the body.
+// is percent-encoded, and may have a query. A command's body must be a *bytes.Reader or a *bytes.Buffer, since it may be sent again.
+// The caller closes the answer's.
 func (c *Client) Open(ctx context.Context, method, path string, header http.Header, body io.Reader) (*http.Response, error) {
 	req, err := http.NewRequestWithContext(ctx, method, c.base+path, body)
 	if err != nil {
@@ -128,11 +129,10 @@ func (c *Client) Open(ctx context.Context, method, path string, header http.Head
 	if c.key != "" {
 		req.Header.Set(operator.CommandKeyHeader, c.key)
 	}
-	resp, err := c.http.Do(c.command.dated(req))
+	resp, err := c.command.do(c.http, req)
 	if err != nil {
 		return nil, fmt.Errorf("no answer from %s: %w", req.URL.Host, withoutURL(err))
 	}
-	c.command.hear(resp.Header)
 	if resp.StatusCode < http.StatusMultipleChoices {
 		return resp, nil
 	}

@@ -1,9 +1,10 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/rand"
+	"io"
 	"net/http"
-	"net/http/httptrace"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,8 @@ type command struct {
 	began func() time.Time
 	// heldSince is the date of the first request that a node has held up; see adminapi.HeldSinceHeader.
 	heldSince atomic.Pointer[string]
+	// stamped is its adminapi.CommandStampHeader, once it has been given a stamp.
+	stamped atomic.Pointer[string]
 }
 
 // ForCommand returns a client whose requests, and those of its copies, are one command. They undo no command that comes after the first.
@@ -27,27 +30,55 @@ func (c *Client) ForCommand() *Client {
 	return &other
 }
 
-// dated returns a request that will describe the command once it has a connection, which may take long. It may be called on nil, as may hear.
-func (c *command) dated(r *http.Request) *http.Request {
+// maxStamps is how many new stamps one request is given. It needs another only after an election.
+const maxStamps = 4
+
+// do sends a request as the command's, and again if a node has only answered with a stamp. It may be called on nil.
+func (c *command) do(client *http.Client, r *http.Request) (*http.Response, error) {
 	if c == nil {
-		return r
+		return client.Do(r)
 	}
-	c.date(r.Header)
-	return r.WithContext(httptrace.WithClientTrace(r.Context(), &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { c.date(r.Header) }}))
+	for stamps := 0; ; stamps++ {
+		c.date(r.Header)
+		answer, err := client.Do(r)
+		if err != nil {
+			return nil, err
+		}
+		if isStamp := c.hear(answer.Header); !isStamp || stamps == maxStamps {
+			return answer, nil
+		}
+		_, _ = io.Copy(io.Discard, answer.Body) // which keeps the connection
+		_ = answer.Body.Close()
+		if r = r.Clone(r.Context()); r.GetBody != nil {
+			if r.Body, err = r.GetBody(); err != nil {
+				return nil, err
+			}
+		}
+	}
+}
+
+func (c *command) age() time.Duration {
+	// The monotonic clock stands still while a laptop sleeps, and the other can be set back.
+	return max(time.Since(c.began()), time.Since(c.began().Round(0)))
 }
 
 func (c *command) date(request http.Header) {
-	// The monotonic clock stands still while a laptop sleeps, and the other can be set back.
-	age := max(time.Since(c.began()), time.Since(c.began().Round(0)))
 	request.Set(adminapi.CommandIDHeader, c.id)
-	request.Set(adminapi.CommandAgeHeader, strconv.FormatInt(age.Milliseconds(), 10))
+	request.Set(adminapi.CommandAgeHeader, strconv.FormatInt(c.age().Milliseconds(), 10))
+	request.Set(adminapi.CommandStampHeader, *cmp.Or(c.stamped.Load(), new(adminapi.NoStamp)))
 	if since := c.heldSince.Load(); since != nil {
 		request.Set(adminapi.HeldSinceHeader, *since)
 	}
 }
 
-func (c *command) hear(answer http.Header) {
-	if since := answer.Get(adminapi.HeldSinceHeader); c != nil && since != "" {
+// hear keeps the dates that an answer has, and reports whether it has a stamp.
+func (c *command) hear(answer http.Header) (isStamp bool) {
+	if since := answer.Get(adminapi.HeldSinceHeader); since != "" {
 		c.heldSince.CompareAndSwap(nil, &since)
 	}
+	stamp := answer.Get(adminapi.CommandStampHeader)
+	if stamp != "" {
+		c.stamped.Store(new(adminapi.Stamped(stamp, c.age())))
+	}
+	return stamp != ""
 }

@@ -70,8 +70,11 @@ func (s *Router) Patterns() []string { return s.patterns }
 
 // An arrival is how a request came.
 type arrival struct {
-	caller       *api.Caller
-	commandBegan time.Time
+	caller *api.Caller
+	// commandBegan is its command's date. The command counts as slow from commandEarliest, which is at most maxPrompt before that.
+	commandBegan, commandEarliest time.Time
+	// newStamp is set if the answer is to have one.
+	newStamp string
 	// hungUp may be called from any goroutine, unlike the caller's.
 	hungUp func() bool
 	// lostTouch is Router.LostTouchSince.
@@ -116,9 +119,13 @@ func (a *arrival) awaitLeader(ctx context.Context) error {
 	return nil
 }
 
-// passDateOn gives the answer to a request that was held up its date.
+// passDateOn gives the answer to a request that was held up its date, and the answer to one that lacked a stamp a new one.
 func passDateOn(r *http.Request, answer http.Header) {
-	if a := arrivalOf(r); a.isHeldUp() {
+	a := arrivalOf(r)
+	if a.newStamp != "" {
+		answer.Set(CommandStampHeader, a.newStamp)
+	}
+	if a.isHeldUp() {
 		answer.Set(HeldSinceHeader, strconv.FormatUint(uint64(*a.heldSince), 10))
 	}
 }
@@ -153,6 +160,9 @@ func (s *Router) admit(r *http.Request) (*http.Request, error) {
 		if err := a.awaitLeader(r.Context()); err != nil {
 			return nil, err
 		}
+		if err := s.dateByStamp(r); err != nil {
+			return nil, err
+		}
 	}
 	heldUp := a.isHeldUp()
 	if heldUp {
@@ -166,14 +176,14 @@ func (s *Router) admit(r *http.Request) (*http.Request, error) {
 	if a.caller.HungUp() {
 		return nil, errHungUp
 	}
-	hungUp, firstByte := a.hungUp, commandBegan(r)
+	hungUp, firstByte, earliest := a.hungUp, a.commandBegan, a.commandEarliest
 	ctx := wanted.While(r.Context(), func() error {
 		switch {
 		case hungUp():
 			return errHungUp
 		case heldUp && basis.ChangedSince != nil && basis.ChangedSince(firstByte):
 			return errLate
-		case basis.OvertakenSince != nil && time.Since(firstByte) > maxPrompt && basis.OvertakenSince(firstByte):
+		case basis.OvertakenSince != nil && time.Since(earliest) > maxPrompt && basis.OvertakenSince(firstByte):
 			return errOvertaken(r)
 		}
 		return nil
@@ -209,7 +219,7 @@ func CheckDate(r *http.Request, changed func(*http.Request, Date) (bool, error))
 func ResetRequest(r *http.Request) gateway.ResetRequest {
 	c := arrivalOf(r).caller
 	reset := gateway.ResetRequest{Arrived: c.Arrived, Arrival: c.Arrival, Quiet: c.Quiet, HungUp: wanted.Ended(r.Context()), Right: access.GrantOf(r.Context())}
-	if began := commandBegan(r); !began.IsZero() && c.Arrived.Sub(began) > maxPrompt {
+	if began := commandBegan(r); !began.IsZero() && began.Before(c.Arrived) {
 		reset.Arrived, reset.Arrival = began, nil
 	}
 	return reset

@@ -1,14 +1,11 @@
 package adminapi
 
 import (
-	"crypto/sha256"
 	"net/http"
 	"strconv"
-	"sync"
 	"time"
 
 	"readgate"
-	"readgate/internal/base/recent"
 )
 
 // A command need not be held up to be given up. At a node that merely lags it is slow, and no node can tell that from a cluster
@@ -21,30 +18,13 @@ const CommandAgeHeader = "Command-Age"
 // CommandIDHeader has the same text in all requests of a command, and in no other's.
 const CommandIDHeader = "Command-Id"
 
-// commands has the earliest date that each has shown. A request's age lacks the time for which the network has held it.
-type commands struct {
-	mu    sync.Mutex
-	began recent.Map[[sha256.Size]byte, time.Time]
-}
-
-// date returns when the first byte of a request's command came. That is long ago if all that is known is that it has been held up.
-func (all *commands) date(header http.Header, arrived time.Time) time.Time {
+// dateByAge returns when a request's command began, if the network has not held the request. That is long ago if all that is known is that it has been held up.
+func dateByAge(header http.Header, arrived time.Time) time.Time {
 	age, given := commandAgeIn(header)
 	if !given && heldSinceIn(header) != nil {
 		return time.Time{}
 	}
-	began, id := arrived.Add(-age), header.Get(CommandIDHeader)
-	if id == "" {
-		return began
-	}
-	key := sha256.Sum256([]byte(id))
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	if earlier, isKnown := all.began.Get(key); isKnown && earlier.Before(began) {
-		began = earlier
-	}
-	all.began.Put(key, began)
-	return began
+	return arrived.Add(-age)
 }
 
 func commandAgeIn(header http.Header) (age time.Duration, given bool) {
@@ -68,7 +48,7 @@ func SlowSince(r *http.Request) (since Date, slow bool) {
 		span := a.caller.Gateway.SpanSince(since.Time)
 		since.Position = span.From()
 	}
-	return since, time.Since(since.Time) > maxPrompt
+	return since, time.Since(a.commandEarliest) > maxPrompt
 }
 
 // CheckNotOvertaken refuses a request whose command is slow, if overtaken says that another operator's has come since.

@@ -8,6 +8,7 @@ package adminapi
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"io"
 	"net/http"
 	"net/url"
@@ -41,14 +42,19 @@ type Router struct {
 	forLaunchers []string // some of those
 	forPeople    []string // the same
 	bases        map[string]Basis
-	commands     commands
 	caughtUp     atomic.Bool // since the node started
+
+	// The clock that has this name counts from started.
+	clockName string
+	started   time.Time
 
 	// MostAreTroubled, KeepsAgentsOff and Needed, if they are set before Serve, are those of the node's monitor.
 	MostAreTroubled, KeepsAgentsOff, Needed func() bool
 
 	// LostTouchSince may be set before Serve, to that of the node's directory.
 	LostTouchSince func(time.Time) bool
+	// LogTime may be set before Serve, to that of the node's sequencer.
+	LogTime func(time.Time) (term uint64, earliest, latest time.Duration)
 
 	unrouted     atomic.Bool // as last logged
 	routeChanges rate.Sometimes
@@ -67,6 +73,8 @@ type Config struct {
 func New(server *edge.Server, cfg Config) *Router {
 	s := &Router{cfg: cfg, server: server, tokens: server.Tokens(), mux: http.NewServeMux(), bases: map[string]Basis{}, routeChanges: rate.Sometimes{Interval: time.Second}}
 	s.LostTouchSince = func(time.Time) bool { return true }
+	s.LogTime = func(time.Time) (uint64, time.Duration, time.Duration) { return 0, 0, 0 }
+	s.clockName, s.started = rand.Text(), time.Now()
 	s.mountAdmin()
 	return s
 }
@@ -108,7 +116,8 @@ func (s *Router) ServeMounted(x *edge.Exchange) *api.Problem {
 	if p != nil {
 		return p
 	}
-	came.heldSince, came.commandBegan = heldSinceIn(r.Header), s.commands.date(r.Header, x.Caller.Arrived)
+	came.heldSince, came.commandBegan = heldSinceIn(r.Header), dateByAge(r.Header, x.Caller.Arrived)
+	came.commandEarliest = came.commandBegan
 	_, pattern := s.mux.Handler(r)
 	if pattern == "" {
 		x.Event.Kind = edge.KindOther

@@ -207,14 +207,63 @@ func TestAForcedImportOfABusyShardGetsThroughAtALaggingNode(t *testing.T) {
 	})
 }
 
-func TestARequestThatTheNetworkHasHeldIsAsOldAsItsCommandsFirst(t *testing.T) {
-	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, _ int, _ func()) {
-		s := pipeNode(t, c.Nodes[leader], 0)
-		s.do(forcedImport, batchOf(t, "notes", "draft"), asCommand("first", 0)).ok()
-		time.Sleep(2 * time.Second)
-		s.do(forcedImport, batchOf(t, "plan", "corrected"), asCommand("second", 0)).ok()
-		time.Sleep(time.Second)
-		equal(t, "the status", s.do(forcedImport, batchOf(t, "plan", "draft"), asCommand("first", 10*time.Millisecond)).status, http.StatusPreconditionFailed)
+// stampFrom sends a command's first change, which must only get a stamp. It returns the header for the next, from a command of some age.
+func stampFrom(t *testing.T, s *pipedNode, line, body, header string, age time.Duration) string {
+	t.Helper()
+	a := s.do(line, body, asCommand("first", 0)+header).want(http.StatusPreconditionFailed, readgate.PreconditionFailed)
+	stamp := a.header.Get(adminapi.CommandStampHeader)
+	if stamp == "" {
+		t.Fatalf("the answer has no stamp: %s", a.body)
+	}
+	return "\r\n" + adminapi.CommandStampHeader + ": " + adminapi.Stamped(stamp, age)
+}
+
+const unstamped = "\r\n" + adminapi.CommandStampHeader + ": " + adminapi.NoStamp
+
+func TestAStampDatesARequestThatTheNetworkHasHeldAtAnyNode(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
+		sound, other := pipeNode(t, c.Nodes[leader], 0), pipeNode(t, c.Nodes[follower], 0)
+		draft := batchOf(t, "plan", "draft")
+		for _, at := range []*pipedNode{sound, other} {
+			sound.do(forcedImport, batchOf(t, "plan", "earlier"), asAdmin).ok()
+			time.Sleep(time.Second)
+			stamped := stampFrom(t, sound, forcedImport, draft, unstamped, 0)
+			time.Sleep(3 * time.Second)
+			at.do(forcedImport, draft, asCommand("first", 0)+stamped).ok() // since nothing came after it
+			time.Sleep(time.Second)
+
+			stamped = stampFrom(t, sound, forcedImport, draft, unstamped, 0)
+			time.Sleep(time.Second)
+			sound.do(forcedImport, batchOf(t, "plan", "corrected"), asCommand("second", 0)).ok()
+			time.Sleep(time.Second)
+			late := at.do(forcedImport, draft, asCommand("first", 0)+stamped).want(http.StatusPreconditionFailed, readgate.PreconditionFailed)
+			equal(t, "the new stamp", late.header.Get(adminapi.CommandStampHeader), "")
+		}
+	})
+}
+
+func TestAStampFromBeforeAnElectionIsReplaced(t *testing.T) {
+	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, _ func()) {
+		old, other := pipeNode(t, c.Nodes[leader], 0), pipeNode(t, c.Nodes[follower], 0)
+		draft := batchOf(t, "plan", "draft")
+		stamped := stampFrom(t, old, forcedImport, draft, unstamped, 0)
+		old.do(fmt.Sprint("PUT ", operator.LeadPath, "?node=", follower), "", asAdmin)
+		time.Sleep(5 * time.Second)
+		stamped = stampFrom(t, other, forcedImport, draft, stamped, 5*time.Second)
+		old.do(forcedImport, draft, asCommand("first", 5*time.Second)+stamped).ok()
+	})
+}
+
+// A stamp that is slow to arrive dates its command early.
+func TestAScriptsLastCommandDoesNotOvertakeItsNext(t *testing.T) {
+	withOneNode(t, func(t *testing.T, s *pipedNode) {
+		const eachWay = 200 * time.Millisecond
+		s.do(forcedImport, batchOf(t, "plan", "first"), asAdmin).ok()
+		time.Sleep(100 * time.Millisecond)
+		next := batchOf(t, "plan", "second")
+		stamped := stampFrom(t, s, forcedImport, next, unstamped, 2*eachWay)
+		time.Sleep(2 * eachWay)
+		s.do(forcedImport, next, asCommand("first", 2*eachWay)+stamped).ok()
 	})
 }
 

@@ -18,7 +18,7 @@ type bases struct{ *routes }
 
 // nameBases says what the change of each route rests on. One that is left out is refused whenever it has been held up.
 func nameBases(o *routes) {
-	o.server.LostTouchSince = o.Directory.LostTouchSince
+	o.server.LostTouchSince, o.server.LogTime = o.Directory.LostTouchSince, o.Sequencer.LogTime
 	o.server.RestsOn(adminapi.Basis{Changed: bases{o}.shardChanged, Overtaken: bases{o}.shardOvertaken},
 		"PUT "+ShardPath, "DELETE "+ShardPath, "POST "+RevertPath, "DELETE "+ErasePath)
 	cluster := adminapi.Basis{Changed: bases{o}.clusterChanged, ChangedSince: o.Directory.OrderedSince}
