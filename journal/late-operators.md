@@ -37,7 +37,7 @@ A wrong step: the issue of a token first waited for the barrier too. That cost l
 
 ## What is left
 - A message that had left for the leader just before the hang-up cannot be called back.
-- A request that a proxy holds, and sends later as a new one, is as new to a node as an agent's would be. Writes of shards and resets have keys against that. `cluster set`, `drain` and `token trust` have none.
+- A request that a proxy holds, and sends later as a new one, does not count as held up. Writes of shards and resets have keys against that, and they, `cluster set` and `drain` go by [a stamp](bugs/command-through-balancer-undoes-later.md). `token trust` has neither.
 
 ## Cost
 A change of the cluster or the tokens, and a save of `sync`, take one more round to the leader. A vouch takes one more to its node. A command that meets an election and a change of its subject fails, and has to be run again. Agents' requests are not touched, and no time was measured.

@@ -7,7 +7,7 @@ All three guessed from the node's own state whether its operator had gone on els
 ## What holds now
 An operator who goes on runs another command, so we look for that.
 
-1. **Every request has its command's age**, in `Command-Age`. So a node dates it by the command's first request, even if a proxy held that one.
+1. **Every request has its command's age**, in `Command-Age`. A change also has [a stamp](bugs/command-through-balancer-undoes-later.md), so any node dates it by the command's first request, wherever a request was held.
 2. **A command of over 500 ms does not undo an operator's change that came after its date.** Agents' writes count only if it was held up, as before.
 3. **A command that changes nothing leaves a trace**, since it may be meant to overrule another.
 4. **The change names what was checked**, so nothing comes between the two.
@@ -27,7 +27,7 @@ On three real nodes we ran seven commands at a paused node and at one that lagge
 |---|---|
 | Count any change after 500 ms | [Refused most purges on slow disks](bugs/slow-disks-refuse-purge.md). |
 | Count operators' changes however prompt the command is | Not built. Two scripts that write one shard would fail each other on a sound cluster. |
-| Take the date from the first answer | Not built. It is too late if a proxy has held that request, and gives no time to compare with the map. |
+| Take the date from the first answer | First dismissed, since it is too late if a proxy has held that request. But the command knows its own age at that answer, and a stamp now works so. |
 | One system shard that every command writes, on a condition | Not built. An import's eight batches would wait for each other, and unrelated commands would fail each other. |
 | Raise the rules' version for a `cluster set` that changes nothing | Not built. Observe mode's report would begin anew whenever a script repeats its settings. |
 | A random number for `Affirmed` | Built first. Commands overwrote each other's number, and four of six that ran at once timed out. A log time only rises, so one command's serves for another. |
@@ -36,6 +36,8 @@ More mistakes showed when we tried to break it. A `drain --undo` that changed no
 A forced import of a busy shard counted its own tries as a wait for the leader, and so as held up. It also named versions three times, and so ran out of time at a lagging node. It now does so once.
 
 ## What is left
+The first three are [an open bug](bugs/slow-command-undoes-later.md).
+
 - A command's last try on a busy shard names no version, nor does a program that sends none. A later command that lands during that one commit can be undone.
 - No commit has a condition on an import's note. An import that wrote nothing was undone when it came 3.6 s into another of 4.2 s, at a lagging node. At 1, 2 and 2.8 s it was not.
 - Commands on tokens and epochs, `cluster lead`, and the changes of the cluster that cannot be taken back are refused only if they were held up.

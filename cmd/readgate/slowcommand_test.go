@@ -1,17 +1,23 @@
 package main
 
 import (
+	"crypto/ed25519"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/coreos/go-oidc/v3/oidc/oidctest"
+
 	"readgate/internal/server/adminapi"
+	"readgate/internal/verify/knownbug"
 )
 
 // The proxy plays a node that lags, and so dates a command before the changes that it was run for.
@@ -66,4 +72,22 @@ func TestACommandWhoseChangeAProxyHasHeldUndoesNoLaterOne(t *testing.T) {
 		typeIn(t, "", "", "session", "reset", "ann", "--url", proxy)
 		typeIn(t, "", "^Reset ann", "session", "reset", "ann") // which is refused if no read counts
 	}
+}
+
+func TestATrustThatAProxyHasHeldUndoesNoRevocation(t *testing.T) {
+	node := upAlone(t)
+	public, _, err := ed25519.GenerateKey(nil)
+	must(t, err)
+	keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: public, KeyID: "k", Algorithm: oidc.EdDSA}}}
+	issuer := httptest.NewServer(keys)
+	defer issuer.Close()
+	keys.SetIssuer(issuer.URL)
+	trust := strings.Fields("token trust planners --audience gate --claim sub=team:* --write plans/ --issuer " + issuer.URL)
+	proxy := holdingProxy(t, node, 1, func() {
+		id := strings.Fields(typeIn(t, "", "^Issued token", trust...))[2]
+		typeIn(t, "", "^Revoked", "token", "revoke", id)
+	})
+	typeIn(t, "", "", append(trust, "--url", proxy)...)
+	tokens := typeIn(t, "", "", "token", "list")
+	knownbug.Open(t, "slow-command-undoes-later", !strings.Contains(tokens, "planners"), "the issuer is trusted again:\n%s", tokens)
 }

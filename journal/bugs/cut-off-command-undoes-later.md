@@ -9,9 +9,8 @@ A `session reset` wiped the next agent's reads, whose stale commit then got 200.
 
 **Cause.** [A command's age](../overtaken-commands.md) was written before its connection was made, so a first request always said 0. A later request's age lacked the time for which the network held it. And a reset did not go by its command's age at all.
 
-**Fix.** The age is written once there is a connection. A node keeps the earliest date that each command has shown it. A reset ends no read from after that date.
+**Fix.** A reset ends no read from after its command's date. That date now comes from [a stamp](command-through-balancer-undoes-later.md).
 
-**What is left.** A cut that begins between the handshake and the first request still hides its length, as it does [for an agent](commit-delayed-in-network.md). So does one before a command's first request at another node behind a balancer.
-A harmless first request whose answer has a log time would close both. It was not built, since it costs each command a round trip.
+**Failed attempt.** The age was first written once there was a connection, and a node kept the earliest date that each command had shown it. A relay that accepts at once still hid a whole cut, as did a cut just after the handshake.
 
-**Tests.** `TestACommandsAgeIncludesTheWaitForItsConnection`, `TestARequestThatTheNetworkHasHeldIsAsOldAsItsCommandsFirst` and `TestAResetEndsNoReadFromAfterItsCommandBegan`.
+**Tests.** `TestACommandWhoseChangeAProxyHasHeldUndoesNoLaterOne` and `TestAResetEndsNoReadFromAfterItsCommandBegan`.
