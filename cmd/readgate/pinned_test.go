@@ -199,7 +199,7 @@ func TestACommandThatHasHungOnceChangesNothingThatCameLater(t *testing.T) {
 		var since string
 		forward := httputil.NewSingleHostReverseProxy(target)
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if requests.Add(1) == c.held {
+			if !getsAStamp(r) && requests.Add(1) == c.held {
 				since = typeIn(t, "", "", "put", "clock", "--force")
 				if annSends(node, c.shard, c.meanwhile, "clean"); c.meanwhile == "" {
 					typeIn(t, "", "", "rm", c.shard)
@@ -233,15 +233,15 @@ func TestASlowCommandUndoesNoLaterOne(t *testing.T) {
 		{"rm deleted", "deleted", "rm", refused, 2},
 		{"revert reverted", "reverted", "rm", refused, 1},
 		{"put --force forced", "forced", "rm", refused, 2},
-		{"trash purge --yes trashed", "trashed", "rm", "left 1 that came after", 1},
-		{"revert --session ann --since 1h --yes", "undone", "", "undone .*LEAVE: changed by ann", 1},
+		{"trash purge --yes trashed", "trashed", "rm", "error: .*left 1 that may have come after", 1},
+		{"revert --session ann --since 1h --yes", "undone", "", "undone .*LEAVE: its change may have come after.*error: ", 1},
 	} {
 		annSends(node, "first", "PUT", "old")
 		annSends(node, c.shard, "PUT PUT", "old")
 		var requests atomic.Int32
 		forward := httputil.NewSingleHostReverseProxy(target)
 		proxy := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if requests.Add(1) == c.slow {
+			if !getsAStamp(r) && requests.Add(1) == c.slow {
 				time.Sleep(600 * time.Millisecond)
 				if c.later != "" {
 					typeIn(t, "", "", append(strings.Fields(c.later), c.shard)...)
