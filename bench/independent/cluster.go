@@ -26,6 +26,7 @@ type Node struct {
 	ID           int // its number in the cluster
 	Host         int // its number in the record, which differs only for a twin
 	ns, ip, home string
+	bin          string // its program, if that is not the cluster's
 	cmd          *exec.Cmd
 	done         chan struct{}
 	meant        *atomic.Bool // its exit is the harness's doing
@@ -159,7 +160,7 @@ func (c *Cluster) start(ns ...*Node) {
 	for _, n := range ns {
 		log, err := os.OpenFile(filepath.Join(c.run.dir, n.ns+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o644)
 		must(err)
-		cmd := exec.Command("ip", "netns", "exec", n.ns, c.bin, "node", "--config", filepath.Join(n.home, "node.toml"))
+		cmd := exec.Command("ip", "netns", "exec", n.ns, n.program(c.bin), "node", "--config", filepath.Join(n.home, "node.toml"))
 		cmd.Stdout, cmd.Stderr = log, log
 		must(cmd.Start())
 		log.Close()

@@ -196,7 +196,7 @@ func main() {
 	)
 	slots := make(chan int, *together)
 	for _, name := range strings.Split(*names, ",") {
-		if sc, ok := scenarios[name]; !ok || sc.old && *oldBin == "" {
+		if sc, ok := scenarios[name]; !ok || (sc.old || sc.rolls) && *oldBin == "" {
 			must(fmt.Errorf("no scenario %q, or it needs -old", name))
 		}
 		slots <- 1

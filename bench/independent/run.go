@@ -30,6 +30,7 @@ type scenario struct {
 	prune, tmpfs                                   bool
 	loop                                           bool     // each node has a disk that can lose power
 	old                                            bool     // it begins on the earlier binary
+	rolls                                          bool     // the same, with the whole workload
 	afterRestore                                   []string // if not nil, the last backup is restored and these faults follow
 }
 
@@ -311,7 +312,7 @@ func play(sc scenario, dir, bin, oldBin string) int {
 		conf.KeyRetention = 5 * second
 	}
 	r.record(&Op{Kind: "config", Conf: conf})
-	if sc.old {
+	if lastRelease = oldBin; sc.old || sc.rolls {
 		bin = oldBin
 	}
 	if !sc.old {
