@@ -26,3 +26,25 @@ func TestHoldsForTurnsGetShorterAsTheyFillTheNode(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldsForTurnsLeaveBuffersToOthers(t *testing.T) {
+	c := New(Config{})
+	const room = 16
+	size := int(c.buffers.node.limit / room)
+	var got [PatientHold + 1]int
+	for i := range room {
+		p := new(Pass)
+		c.Enter(p, "", fmt.Sprint(i))
+		p.Holding(size)
+		hold, _ := p.BeginTurnHold(PatientHold)
+		got[hold]++
+	}
+	if want := [...]int{NoHold: room / 2, UsualHold: room / 4, PatientHold: room / 4}; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+	small := new(Pass)
+	c.Enter(small, "", "small")
+	if hold, _ := small.BeginTurnHold(PatientHold); hold != PatientHold {
+		t.Errorf("a request with no buffer got the hold %d", hold)
+	}
+}
