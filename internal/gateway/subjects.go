@@ -8,6 +8,7 @@ import (
 	"readgate"
 	"readgate/internal/base/parallel"
 	"readgate/internal/consensus/submit"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
@@ -23,6 +24,8 @@ type surveyor struct {
 	in      *judge.Intent
 	f       *judge.Facts
 	searching
+	// givingWay counts the times that it has been sent back though nothing had moved, as for another's ticket.
+	givingWay wait.Backoff
 }
 
 // maxCheckedReads is the most reads that the sequencer is asked to check one by one.
@@ -311,10 +314,20 @@ func (v *surveyor) catchUp(ctx context.Context, answer *submit.Answer) (err erro
 		for _, i := range answer.Moved {
 			v.f.Subjects[i].SentBack = true
 		}
+		v.givingWay.Pause(ctx, v.request.beforeWaiting)
+		before := v.sumOfVersions(answer.Moved)
 		err = v.refreshMany(ctx, answer.Moved, answer.Position)
+		v.givingWay.Note(answer.Written == nil && v.sumOfVersions(answer.Moved) == before)
 	}
 	v.f.Checked = true
 	return err
+}
+
+func (v *surveyor) sumOfVersions(subjects []int) (sum readgate.Position) {
+	for _, i := range subjects {
+		sum += v.f.Subjects[i].Head.Version
+	}
+	return sum
 }
 
 // findStreaks asks since when only the session's present memory has written some subjects.

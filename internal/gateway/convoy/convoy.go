@@ -10,6 +10,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/parallel"
+	"readgate/internal/base/wait"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/gateway/maker"
@@ -55,11 +56,13 @@ type convoy struct {
 	byShard   map[readgate.ID]*lane
 	// atLeast is the position of the last lost race. A version that is known only as of an earlier one is looked up again.
 	atLeast readgate.Position
+	// givingWay counts the rounds that it has lost on the same attempts, as for another's ticket.
+	givingWay wait.Backoff
 }
 
 // forget gives up what has been composed.
 func (v *convoy) forget() {
-	v.completed, v.spoilt = 0, false
+	v.completed, v.spoilt, v.givingWay = 0, false, 0
 	for _, l := range v.lanes {
 		if l.changed() {
 			l.drop()
@@ -89,6 +92,7 @@ func (v *convoy) round() error {
 	if v.spoilt {
 		v.forget()
 	}
+	v.givingWay.Pause(ctx, func() {})
 	next := v.openLanes()
 	if err := v.refresh(ctx); err != nil {
 		return err
@@ -291,7 +295,7 @@ func (v *convoy) submit(ctx context.Context) error {
 		r.trip.Answer = &answer
 		close(r.done)
 	}
-	if len(kept) == len(aboard) {
+	if v.givingWay.Note(len(kept) == len(aboard)); len(kept) == len(aboard) {
 		return nil
 	}
 	v.noteTurn(aboard)
