@@ -242,3 +242,33 @@ func TestARejectionNamesAPackedReadThoughTheLeaderHadLostTheHashes(t *testing.T)
 		s.on(home, "agent put plan 1 key=a => stale_read doc3:v0>v2 doc7:v0>v3")
 	})
 }
+
+func TestAPageOfTheRecordCountsPackedReadsWhole(t *testing.T) {
+	play(t, nodetest.Options{Nodes: 3}, func(s *stage) {
+		const reads, commits, pageBytes = 200, 12, 4 << 10
+		s.study(0, 0, reads)
+		for i := range commits {
+			s.on(0, fmt.Sprintf("agent put plan %d key=k%[1]d => accepted v%d", i, i+1), think)
+		}
+		all := s.recorded(0, record.Query{ReadSets: true})
+		search := &record.Search{Through: all.Through, ReadSets: true, Bounds: record.Bounds{MaxPositions: commits, MaxBytes: pageBytes, MaxReadBytes: 1 << 20}}
+		sets := 0
+		for search.After < search.Through {
+			found, err := s.Nodes[0].Gateway().Partitions.SearchRecord(s.t.Context(), search)
+			s.must(err)
+			bytes := 0
+			for _, h := range found.Hits {
+				if h.Kind != record.KindReadSet {
+					continue
+				} else if bytes >= pageBytes {
+					s.t.Fatalf("a page goes on after %d bytes", bytes)
+				}
+				bytes, sets = bytes+len(h.Body), sets+1
+			}
+			search.After = found.Through
+		}
+		if sets != commits {
+			s.t.Errorf("the pages have %d sets of reads", sets)
+		}
+	})
+}

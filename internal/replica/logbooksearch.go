@@ -193,7 +193,7 @@ func (sh *shelf) run() (*record.Found, error) {
 	if err != nil {
 		err = pebbledb.Damaged(err)
 	} else if sh.search.ReadSets {
-		found.Hits = sh.completeReadSets(found.Hits)
+		sh.completeReadSets(found)
 	}
 	if sh.saved != nil && sh.err != nil {
 		err = pebbledb.Classify(sh.err)
@@ -206,9 +206,14 @@ func (sh *shelf) run() (*record.Found, error) {
 }
 
 // completeReadSets makes a whole set of each difference and each packed set. It leaves out a difference whose baseline is no longer kept.
-func (sh *shelf) completeReadSets(hits []record.Hit) []record.Hit {
-	kept := hits[:0]
-	for _, h := range hits {
+// A packed set does not say how large it is when whole, so what has been found may end earlier.
+func (sh *shelf) completeReadSets(found *record.Found) {
+	kept, keptBytes := found.Hits[:0], 0
+	for _, h := range found.Hits {
+		if len(kept) > 0 && keptBytes >= sh.search.MaxBytes && h.Position > kept[len(kept)-1].Position {
+			found.Through = h.Position - 1
+			break
+		}
 		if d, is := record.DifferenceIn(h.Body); is && h.Kind == record.KindReadSet {
 			baseline, _ := record.ReadSetAt(sh, h.Partition, d.Baseline)
 			//sim:probe read set made from a difference
@@ -226,9 +231,9 @@ func (sh *shelf) completeReadSets(hits []record.Hit) []record.Hit {
 				continue
 			}
 		}
-		kept = append(kept, h)
+		kept, keptBytes = append(kept, h), keptBytes+len(h.Body)
 	}
-	return kept
+	found.Hits = kept
 }
 
 func (sh *shelf) close() {
