@@ -108,6 +108,10 @@ func (s *State) split(number int) {
 		}
 		parts, left = append(parts, page{from: s.subject(&left[0]).Clone(), records: left[:n:n]}), left[n:]
 	}
+	if len(parts) == 2 { // as when it has grown by one. The front would keep all its memory alive, and the next in order go to the back
+		front := slices.Clone(parts[0].records)
+		parts[0].records, parts[1].records = front, append(p.records[:0], parts[1].records...)
+	}
 	p.records = parts[0].records
 	ps.rest = slices.Insert(ps.rest, number, parts[1:]...)
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"reflect"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -74,4 +76,23 @@ func TestManyPagesHoldWhatSmallSessionsDo(t *testing.T) {
 			},
 		})
 	})
+}
+
+// A join's copies come in order, and each replica of the session takes thousands at once.
+func TestReadsThatComeInOrderTakeLittleMoreThanTheirRecords(t *testing.T) {
+	const reads = 5000
+	var s State
+	records := make([]record, reads)
+	for i := range records {
+		records[i] = s.about(readgate.Subject{Name: fmt.Sprintf("%05d", i)}, recordOfCopy(2, 1, 1))
+	}
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	for _, r := range records {
+		s.insert(r)
+	}
+	runtime.ReadMemStats(&after)
+	if each, record := (after.TotalAlloc-before.TotalAlloc)/reads, reflect.TypeFor[record]().Size(); each > 2*uint64(record) {
+		t.Errorf("a record of %d bytes takes %d", record, each)
+	}
 }
