@@ -77,6 +77,11 @@ func (g *Grant) Bearer(secret string) string { return cmp.Or(g.bearer, secret) }
 type trusted struct {
 	entry
 	keys jose.JSONWebKeySet
+
+	// Anybody can have a signature checked. So they are checked one at a time, and a wrong one only once.
+	checking lanes
+	mu       sync.Mutex
+	unsigned recent.Map[jwtKey, struct{}]
 }
 
 var algorithms = []string{oidc.RS256, oidc.RS384, oidc.RS512, oidc.PS256, oidc.PS384, oidc.PS512, oidc.ES256, oidc.ES384, oidc.ES512, oidc.EdDSA}
@@ -96,7 +101,33 @@ func (s *signedBy) VerifySignature(ctx context.Context, jwt string) (payload []b
 }
 
 // verify checks a JWT's signature and times, and returns when it expires. Its audience is for Trust.matches to check.
-func (t *trusted) verify(ctx context.Context, jwt string, now time.Time) (time.Time, error) {
+func (t *trusted) verify(ctx context.Context, jwt string, now time.Time) (expires time.Time, err error) {
+	key := keyOf(jwt)
+	if t.isUnsigned(key) {
+		return time.Time{}, errUnknownKey
+	}
+	err = t.checking.within(ctx, "", func() (found bool, err error) {
+		if t.isUnsigned(key) {
+			return false, errUnknownKey
+		}
+		if expires, err = t.verifyNow(ctx, jwt, now); errors.Is(err, errUnknownKey) {
+			t.mu.Lock()
+			defer t.mu.Unlock()
+			t.unsigned.Put(key, struct{}{})
+		}
+		return err == nil, err
+	})
+	return expires, err
+}
+
+func (t *trusted) isUnsigned(key jwtKey) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	_, is := t.unsigned.Get(key)
+	return is
+}
+
+func (t *trusted) verifyNow(ctx context.Context, jwt string, now time.Time) (time.Time, error) {
 	var keys signedBy
 	for _, key := range t.keys.Keys {
 		keys.PublicKeys = append(keys.PublicKeys, key.Key)

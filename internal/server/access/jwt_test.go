@@ -335,3 +335,22 @@ func BenchmarkKnown(b *testing.B) {
 		})
 	}
 }
+
+// A refusal looks at its JWT up to five times, and the JWT may come again at once.
+func TestAWrongSignatureIsCheckedOnce(t *testing.T) {
+	i, s := newIssuer(t), access.NewStore(new(cluster), "")
+	i.trust(t, s, planners, "sub", "team:*")
+	right := i.sign(nil)
+	i.key = newIssuer(t).key
+	allocations := func(jwt string, wantGrant bool) float64 {
+		return testing.AllocsPerRun(5, func() {
+			if grant, _ := access.Lapsed(t.Context(), s, jwt, nil, time.Now()); grant != nil != wantGrant {
+				t.Errorf("got %+v", grant)
+			}
+		})
+	}
+	unchecked, wrong := allocations(i.sign(claims{"sub": "stranger"}), false), allocations(i.sign(nil), false)
+	if allocations(right, true); wrong > unchecked+20 {
+		t.Errorf("it takes %v allocations, and a JWT that needs no check %v", wrong, unchecked)
+	}
+}

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"container/list"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/json"
@@ -147,7 +148,7 @@ func (s *Store) indexOf(doc readgate.Document) (index, error) {
 	x := index{grants: make(map[digest]*Grant, len(t.Entries)), suspended: map[digest]*Grant{}, retired: map[digest]bool{}, audiences: t.Audiences, epochs: t.Epochs, edition: t.Edition}
 	for _, e := range t.Entries {
 		if e.Trust != nil {
-			t := &trusted{entry: e}
+			t := &trusted{entry: e, checking: lanes{open: map[string]*list.List{}}}
 			if err := json.Unmarshal(e.Keys, &t.keys); err != nil {
 				return index{}, fmt.Errorf("token %q has malformed keys: %w", e.ID, err)
 			}

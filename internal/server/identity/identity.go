@@ -83,7 +83,9 @@ func (r *Resolver) Identify(ctx context.Context, h *Head, caller *api.Caller, w 
 	grant, p := r.LookUp(ctx, token, h.Route, w)
 	if p != nil {
 		if p.Code == api.Unauthorized && h.Route == ForAgents {
-			token.Lapsed = r.lapsed(ctx, h, &c, &token, &naming)
+			if token.Lapsed = r.lapsed(ctx, h, &c, &token, &naming); token.Lapsed == nil && ctx.Err() != nil {
+				p = api.ProblemOf(ctx.Err()) // it may be a lapsed one, whose signature there was no time to check
+			}
 		}
 		return token, p
 	}
