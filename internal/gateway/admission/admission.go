@@ -28,7 +28,7 @@
 //     A burst or a stall of the cluster, such as a failover, thus causes waits and no refusals. The exceptions
 //     are a burst of large bodies, or of one session's costly requests: see [Pass.HoldUpload] and sessionTurn.
 //   - Requests that wait for their clients hold at most half of present: see [Controller.BeginStall].
-//   - So do those that are held for turns: see [Pass.BeginTurnHold].
+//   - So do those that are held for turns: see [Pass.BeginTurnHold]. Those with no pass yet have as much: see [Controller.BeginUnidentified].
 //   - Waits cannot form a cycle. A request that waits for the usual work holds none of any size,
 //     and one that holds buffers never waits for more.
 //
@@ -174,6 +174,8 @@ type Controller struct {
 	debts  debts
 	stalls stalls
 	turns  heldForTurns
+
+	unidentified stalls
 }
 
 // New returns a controller with nothing charged.

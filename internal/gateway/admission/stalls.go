@@ -3,7 +3,9 @@ package admission
 import (
 	"container/list"
 	"io"
+	"math/rand/v2"
 	"sync"
+	"time"
 )
 
 // stalls holds the requests that are waiting for their clients, to send a byte or to take one, or at their wish.
@@ -33,7 +35,7 @@ type Stall struct {
 // The pass is a zero one if the request's headers have yet to come.
 func (c *Controller) BeginStall(s *Stall, p *Pass, connection io.Closer) {
 	// A commit that arrives slowly keeps a copy of its session's reads.
-	c.beginStall(s, max(requestBytes, p.present.node)+int64(p.Reads())*ReadBytes, nil, connection)
+	c.stalls.begin(s, max(requestBytes, p.present.node)+int64(p.Reads())*ReadBytes, c.present.node.limit/2, nil, connection)
 }
 
 // BeginIdle is BeginStall for a request that has asked to be kept waiting, and takes only so much memory meanwhile.
@@ -43,9 +45,18 @@ func (c *Controller) BeginIdle(s *Stall, p *Pass, bytes int, wait io.Closer) boo
 	if !c.present.try(p, charge{node: int64(bytes)}) {
 		return false
 	}
-	c.beginStall(s, int64(bytes), &c.present, wait)
+	c.stalls.begin(s, int64(bytes), c.present.node.limit/2, &c.present, wait)
 	return true
 }
+
+// BeginUnidentified is BeginStall for a request that waits to learn who has sent it, and so has no pass yet. In an outage every request does, and
+// anybody can make one do so. They have a room of their own, and a third of the connections, like those in a queue. If it is full, the oldest wait is closed.
+func (c *Controller) BeginUnidentified(s *Stall, wait io.Closer) {
+	c.unidentified.begin(s, requestBytes, min(c.present.node.limit/2, int64(c.cfg.Connections/3)*requestBytes), nil, wait)
+}
+
+// Dismiss has a request whose wait was closed come back after about so long. Were they to come back sooner than a wait would have ended, refusals would add to the load.
+func (p *Pass) Dismiss(wait time.Duration) { p.recall = wait/2 + rand.N(wait/2+time.Second) }
 
 // MaxWaking returns how many of those requests may be served at a time when they stop waiting.
 // More would only queue for work.
@@ -53,14 +64,13 @@ func (c *Controller) MaxWaking() int {
 	return int(min(max(c.present.node.limit/8/requestBytes, 1), 256))
 }
 
-func (c *Controller) beginStall(s *Stall, bytes int64, idleIn *pool, connection io.Closer) {
+func (all *stalls) begin(s *Stall, bytes, limit int64, idleIn *pool, connection io.Closer) {
 	s.End()
-	all := &c.stalls
 	all.mu.Lock()
 	s.bytes, s.idleIn = bytes, idleIn
 	s.stalls, s.connection, s.place = all, connection, all.requests.PushBack(s)
 	var cut []io.Closer
-	for all.bytes += s.bytes; all.bytes > c.present.node.limit/2 && all.requests.Len() > 1; {
+	for all.bytes += s.bytes; all.bytes > limit && all.requests.Len() > 1; {
 		oldest := all.requests.Front().Value.(*Stall)
 		cut = append(cut, oldest.connection)
 		all.remove(oldest)

@@ -19,14 +19,7 @@ func (x *Exchange) admit() *api.Problem {
 	if surplus && !x.mayBeNotice() {
 		return overloaded
 	}
-	var p *api.Problem
-	if x.Caller.Grant == nil { // or else it repeats a precedent
-		p = x.identify()
-	}
-	if p == nil || !Retryable(p.Status) {
-		p = cmp.Or(x.remember(), p)
-	}
-	if p != nil {
+	if p := x.asStranger(x.recognize); p != nil {
 		if asksAgain(x, p) {
 			Post{x}.readUnidentified()
 		}
@@ -44,6 +37,16 @@ func (x *Exchange) admit() *api.Problem {
 		return overRate
 	}
 	return nil
+}
+
+func (x *Exchange) recognize() (p *api.Problem) {
+	if x.Caller.Grant == nil { // or else it repeats a precedent
+		p = x.identify()
+	}
+	if p == nil || !Retryable(p.Status) {
+		p = cmp.Or(x.remember(), p)
+	}
+	return p
 }
 
 // remember tells a quarantine of the request's session, whatever the answer will be.

@@ -252,7 +252,7 @@ func (b *batch) parse(c readyConn) {
 	b.turnTo(x)
 	x.filing.unread = c.unread
 	x.Event.Trail.EndAt(trail.Poll, b.receivedAt)
-	x.budget.open(c.Conn)
+	x.budget.open(c.Conn, c.holdUp)
 	if varies, ok := c.precedent.repeats(x); ok {
 		b.advance(x, c.precedent.route(x, varies))
 		return

@@ -33,6 +33,7 @@ type conn struct {
 	muted     int             // likewise
 	half      *halfHead       // see halfhead.go
 	habit     habit
+	holdUp    holdUp
 
 	precedent precedent
 	resumed   string // see Event.Resumes

@@ -51,6 +51,7 @@ type Exchange struct {
 	pass     admission.Pass
 	overRate bool // its token's holder is over its quota of requests
 	budget   budget
+	stranger stranger
 
 	// What the gateway is doing for it.
 	fetch  fetch
@@ -120,6 +121,7 @@ func (x *Exchange) conclude() {
 	c.settle(&x.Caller)
 	x.Front.Answered(x)
 	x.observe()
+	x.budget.close(x.Event.Status, &c.holdUp)
 	x.body.release()
 	x.pass.Leave()
 	keep := finishAnswer(x)

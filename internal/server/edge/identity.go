@@ -52,14 +52,21 @@ func (x *Exchange) Rename() (bool, *api.Problem) {
 }
 
 // AwaitNaming is identity.Resolver.AwaitNaming.
-func (x *Exchange) AwaitNaming() (cluster.Naming, *api.Problem) {
-	return x.server.identity.AwaitNaming(x.Ctx, x.head().Route, identifying{x})
+func (x *Exchange) AwaitNaming() (naming cluster.Naming, _ *api.Problem) {
+	p := x.asStranger(func() (p *api.Problem) {
+		naming, p = x.server.identity.AwaitNaming(x.Ctx, x.head().Route, identifying{x})
+		return p
+	})
+	return naming, p
 }
 
 // FindSession returns the session of a request that is refused before it has been identified, or "".
 func (x *Exchange) FindSession() string {
 	caller, head := api.Caller{Gateway: x.server.cfg.Gateway}, x.conn.headOf(x.Req.Header, &x.Target, KindCommit)
-	if _, p := x.server.identity.Identify(x.Ctx, &head, &caller, identifying{x}); p != nil {
+	if x.asStranger(func() *api.Problem {
+		_, p := x.server.identity.Identify(x.Ctx, &head, &caller, identifying{x})
+		return p
+	}) != nil {
 		return ""
 	}
 	return caller.Session
@@ -79,6 +86,7 @@ func (i identifying) BeforeWait() {
 	if i.x.GoAlone(); !i.x.Req.IsGet {
 		i.x.Arrive()
 	}
+	i.x.stranger.beforeWait(i.x)
 }
 
 // sessionOf returns the one that the request is from, as far as that is known. It may have been refused for its token.

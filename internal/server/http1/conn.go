@@ -88,6 +88,7 @@ type Conn struct {
 	cutShort   bool     // see Request.FollowersCutShort
 	readFailed bool     // a request has waited for more in vain
 	ahead      [64]byte // room for LookAhead
+	takenBytes int64    // from the stream, in all
 
 	parked    time.Time // when it last had nothing to do
 	requested bool      // it has had a request since
@@ -216,7 +217,7 @@ func (c *Conn) awaitRequest() {
 		c.records.began = time.Time{}
 	}
 	first := make([]byte, lookAheadBytes)
-	n, err := c.stream.Read(first)
+	n, err := c.take(first)
 	if n == 0 {
 		c.endAfterWatch(err)
 		return

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -16,7 +17,6 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 // stalledPipes are those of a node that does not run until some time. Like sockets, they know when their bytes came.
@@ -124,22 +124,30 @@ func TestOnlyTheClientsOwnTimeDelaysItsAnswer(t *testing.T) {
 
 func TestAPipelinedRequestIsAnsweredInTime(t *testing.T) {
 	const promised = 4 * time.Second
-	withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, _, follower int, cut func()) {
-		n, get := pipeNode(t, c.Nodes[follower], 0), head("GET "+bobsPlan, asAdmin)
-		n.do("PUT "+bobsPlan, "fly", asAdmin).ok()
-		cut()
-		began, pipeline := time.Now(), n.dial(get+get)
-		defer pipeline.Close()
-		in := bufio.NewReader(pipeline)
-		awaitRefusal := func() time.Duration {
-			resp, err := http.ReadResponse(in, nil)
-			answerOf(t, resp, err).want(http.StatusServiceUnavailable, readgate.Unavailable)
-			return time.Since(began)
-		}
-		if took := awaitRefusal(); took > promised {
-			t.Fatalf("the first answer took %v", took)
-		}
-		took := awaitRefusal()
-		knownbug.Open(t, "answer-takes-over-4s", took <= promised, "the second answer took %v", took)
-	})
+	get := head("GET "+bobsPlan, asAdmin)
+	for name, behind := range map[string]string{"reads": get, "commits": withBody("PUT /s/bob/v1/shards/new", "x")} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, _, follower int, cut func()) {
+				n := pipeNode(t, c.Nodes[follower], 0)
+				n.do("PUT "+bobsPlan, "fly", asAdmin).ok()
+				cut()
+				began, pipeline := time.Now(), n.dial(get+strings.Repeat(behind, 3))
+				defer pipeline.Close()
+				in := bufio.NewReader(pipeline)
+				next := func() answer {
+					resp, err := http.ReadResponse(in, nil)
+					return answerOf(t, resp, err)
+				}
+				for i := range 4 {
+					if next().want(http.StatusServiceUnavailable, readgate.Unavailable); time.Since(began) > promised {
+						t.Errorf("answer %d took %v", i, time.Since(began))
+					}
+				}
+				time.AfterFunc(time.Second, c.Net.Heal)
+				_, _ = io.WriteString(pipeline, get+get) // these have all their time
+				next().ok()
+				next().ok()
+			})
+		})
+	}
 }
