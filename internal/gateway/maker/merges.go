@@ -247,7 +247,7 @@ func (c *comparer) text(ctx context.Context, d *merge.Declaration, shard readgat
 		}
 		text = c.node.Merges.Keep(d, shard, name.Version, d.Parse(bytes.Clone(doc.Content)))
 	}
-	if c.bytes += len(text.Content()); c.bytes > maxComparedBytes {
+	if c.bytes += text.Weight(); c.bytes > maxComparedBytes {
 		return nil, merge.ErrMoved
 	}
 	if c.bill.compared = max(c.bill.compared, c.bytes*workPerComparedByte); c.bill.compared > QuickCheck*workPerComparedByte {

@@ -38,7 +38,13 @@ func (c *Claim) Check() error {
 		return nil
 	}
 	for _, other := range append(slices.Clip(c.Reads), c.Before) {
-		if other == c.Base || !ShowsNews(other, c.Base) {
+		if other == c.Base || other == nil {
+			continue
+		} else if anyTooLarge(other, c.Base, c.Sent) { // only their bytes can be compared
+			if !bytes.Equal(other.content, c.Base.content) && !c.appends() {
+				return errEarlierText
+			}
+		} else if !ShowsNews(other, c.Base) {
 			continue
 		} else if n := distance(c.Base, c.Sent); n == 0 || distance(other, c.Sent) <= n {
 			return errEarlierText
@@ -74,6 +80,8 @@ func (c *Claim) Holds(current *Text) error {
 	case c.Own.lost, c.Sent == nil && current.isList() && !c.Own.narrow:
 		return ErrMoved
 	case c.Sent == nil || c.appends():
+	case anyTooLarge(c.Sent, c.Base, current):
+		return errTooLarge
 	case !c.Sent.sameFormat(c.Base):
 		return errFormat
 	case c.change == nil && changes(c.Base, c.Sent) > maxChanged:
@@ -111,7 +119,9 @@ func (c *Claim) merge(current *Text) (*Text, error) {
 	if c.appends() && current.extends(base) && audit.Commute(current.content[len(base.content):], sent.content[len(base.content):]) {
 		return appendTo(current, sent.content[len(base.content):]), nil
 	}
-	if !sent.sameFormat(base) {
+	if anyTooLarge(sent, base, current) {
+		return nil, errTooLarge
+	} else if !sent.sameFormat(base) {
 		return nil, errFormat
 	}
 	p, err := c.plan(current)

@@ -273,6 +273,9 @@ func (t *Text) Unmarked(base *Text) (*Text, error) {
 		return t, nil
 	}
 	p, tags, finder := newPlan(t), map[int]string{}, t.Deal.finderFor(base)
+	if t.tooLarge && len(finder.marksIn(t.content, false)) > 0 {
+		return t, t.Deal.Refusal()
+	}
 	for i := range t.spans {
 		s := &t.spans[i]
 		text := t.textOf(s)

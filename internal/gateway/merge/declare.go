@@ -39,7 +39,7 @@ func (d *Declaration) Recalls(encoded string) bool {
 	return wire.Unmarshal([]byte(encoded), &o) == nil && (o.lost || o.under == d.digest)
 }
 
-// A text takes up to about four times its size once it is parsed, and a little if it is empty.
+// A text takes up to about four times its Weight once it is parsed, and a little if it is empty.
 const (
 	maxKeptBytes  = 16 << 20
 	bytesOverhead = 256
@@ -94,6 +94,9 @@ func (ts *Texts) Find(d *Declaration, shard readgate.ID, version readgate.Positi
 // Keep returns the text of a version. That is the given one, which may be nil, unless another is kept already.
 func (ts *Texts) Keep(d *Declaration, shard readgate.ID, version readgate.Position, text *Text) *Text {
 	key := textKey{d, shard, version}
+	if text != nil {
+		text.Weight() // while others can use the cache
+	}
 	ts.mu.Lock()
 	defer ts.mu.Unlock()
 	if kept := ts.young[key]; kept != nil {
@@ -106,6 +109,6 @@ func (ts *Texts) Keep(d *Declaration, shard readgate.ID, version readgate.Positi
 	if ts.young == nil || ts.youngBytes > maxKeptBytes/2 {
 		ts.old, ts.young, ts.youngBytes = ts.young, map[textKey]*Text{}, 0
 	}
-	ts.young[key], ts.youngBytes = text, ts.youngBytes+len(text.content)+bytesOverhead
+	ts.young[key], ts.youngBytes = text, ts.youngBytes+text.Weight()+bytesOverhead
 	return text
 }

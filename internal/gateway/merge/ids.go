@@ -13,12 +13,26 @@ import (
 // idsOf returns the ids that a span mentions, each once, and its own first. That of a member of JSON is its name.
 func (t *Text) idsOf(s *span) (ids []uint64) {
 	if t.ID != nil && (!s.stamp || !s.frame && t.Kind != Log) {
-		ids = t.idsIn(t.textOf(s))
+		ids = t.idsInSpan(s)
 	}
 	if s.member != 0 {
 		return append([]uint64{s.member}, ids...)
 	}
 	return ids
+}
+
+// longEntryBytes is the length from which a text keeps an entry's ids. One merge asks for them several times, and they may be a million.
+const longEntryBytes = 4 << 10
+
+func (t *Text) idsInSpan(s *span) []uint64 {
+	if s.end-s.start < longEntryBytes {
+		return t.idsIn(t.textOf(s))
+	}
+	ids, found := t.longIDs.Load(s.start)
+	if !found {
+		ids, _ = t.longIDs.LoadOrStore(s.start, t.idsIn(t.textOf(s)))
+	}
+	return ids.([]uint64)
 }
 
 // ownID returns 0 if a span has none.

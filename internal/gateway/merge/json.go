@@ -24,6 +24,11 @@ func (t *Text) parseJSON() bool {
 	if kind != '{' && (kind != '[' || t.Kind != List) || !value.IsValid() {
 		return false
 	}
+	items, depth := t.measureJSON()
+	if t.items, t.tooLarge = items, items > maxItems || depth > maxDepth; t.tooLarge {
+		return true
+	}
+	t.format = jsonValue
 	p := jsonParser{Text: t, decoder: jsontext.NewDecoder(bytes.NewBuffer(value)), at: t.top}
 	t.isObject = kind == '{'
 	t.findJSONStamps()

@@ -16,6 +16,9 @@ func CheckKeepsMost(base, sent *Text) error {
 		return nil
 	}
 	had, has := base.countEntries(), sent.countEntries()
+	if anyTooLarge(base, sent) {
+		had, has = base.items, sent.items
+	}
 	isBlank := len(bytes.TrimSpace(sent.content)) == 0
 	if lost := had - has; lost <= base.Drops || !isBlank && (lost < minLost || lost <= has) {
 		return nil

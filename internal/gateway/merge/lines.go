@@ -49,7 +49,7 @@ func (t *Text) aboveAt(at int) (before []heading, above labels) {
 // An entry is outside any code, and nothing that follows its first line can change what comes before it.
 func (t *Text) parseLines() {
 	p, like, lead, at := lineParser{Text: t}, t.like, t.top, t.top
-	t.spans = make([]span, 0, bytes.Count(t.content, []byte("\n"))+1)
+	t.spans = make([]span, 0, t.items+1)
 	head, tail := 0, 0
 	if like != nil && like.parsed().format == lines {
 		head, tail = commonEnds(like.content, t.content)

@@ -51,7 +51,7 @@ func Lost() string { return string(wire.Marshal(&Own{lost: true})) }
 
 // Wrote returns the encoding of o after an accepted write, merged or not. A nil base is a shard that did not exist.
 func (o Own) Wrote(base, sent *Text) string {
-	if changes(sent, base) > maxChanged {
+	if anyTooLarge(sent, base) || changes(sent, base) > maxChanged {
 		return Lost()
 	}
 	added, changesEntry := o.written(base, sent)

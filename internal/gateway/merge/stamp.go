@@ -20,6 +20,8 @@ type stamp struct {
 
 const (
 	maxStamps = 4
+	// maxLabels bounds the lines that are looked at, which take microseconds each. A text that has the label more often has no stamp.
+	maxLabels = 5000
 	// labelEnd may follow the declared text in a label, as in updated_at.
 	labelEnd = `(?:[ _-]?(?:at|on|by|time|timestamp|date|ts)\b)?`
 
@@ -58,6 +60,7 @@ func (t *Text) findLineStamps() {
 	if len(label) == 0 {
 		return
 	}
+	labels := 0
 	for i := range t.spans {
 		s := &t.spans[i]
 		if s.stamp { // in a like text
@@ -68,9 +71,16 @@ func (t *Text) findLineStamps() {
 		}
 		at := s.start
 		for line := range bytes.Lines(t.textOf(s)) {
-			t.addLineStamp(at, line, label)
+			if bytes.Contains(line, label) {
+				if labels++; labels <= maxLabels {
+					t.addLineStamp(at, line, label)
+				}
+			}
 			at += len(line)
 		}
+	}
+	if labels > maxLabels {
+		t.stamps = nil
 	}
 	t.keepSingleStamps()
 	for i := 0; i < len(t.spans) && t.stamps != nil; i++ {

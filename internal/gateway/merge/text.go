@@ -24,7 +24,12 @@ type Text struct {
 	isObject bool      // of JSON, whose members have no order
 	stamps   []stamp
 	like     *Text // see Following
+	items    int   // its lines, or what measureJSON counts
+	tooLarge bool  // so it is unfit
 
+	longIDs  sync.Map // by the start of their span
+	weighing sync.Once
+	weight   int
 	counting sync.Once
 	keys     map[uint64]int // see times
 	auditing sync.Once
@@ -82,8 +87,11 @@ func (t *Text) parsed() *Text {
 		switch {
 		case !isText(t.content):
 		case (t.Kind == Numbers || t.Kind == List) && t.parseJSON():
-			t.format = jsonValue
 		case t.Kind != Numbers:
+			if t.items = t.countLines(); t.items > maxItems {
+				t.tooLarge = true
+				break
+			}
 			t.format = lines
 			t.parseLines()
 			t.findLineStamps()

@@ -59,26 +59,28 @@ func decode(content []byte) (value any) {
 
 // added reports whether a result is the current value, with the PUT's difference added to each integer.
 func added(base, sent, current, result any) bool {
+	var objects [4]map[string]any
+	for i, value := range []any{base, sent, current, result} {
+		objects[i], _ = value.(map[string]any)
+	}
+	otherNames := func(object map[string]any) bool {
+		return object == nil || !maps.EqualFunc(object, objects[0], func(_, _ any) bool { return true })
+	}
+	if !slices.ContainsFunc(objects[:], otherNames) { // to compare them whole at each level would take the square of their depth
+		for name := range objects[0] {
+			if !added(objects[0][name], objects[1][name], objects[2][name], objects[3][name]) {
+				return false
+			}
+		}
+		return true
+	}
 	if reflect.DeepEqual(base, sent) {
 		return reflect.DeepEqual(current, result)
 	}
-	var objects [4]map[string]any
 	var integers [4]*big.Int
 	for i, value := range []any{base, sent, current, result} {
 		number, _ := value.(json.Number)
-		objects[i], _ = value.(map[string]any)
 		integers[i], _ = new(big.Int).SetString(string(number), 10)
 	}
-	if !slices.Contains(integers[:], nil) {
-		return integers[0].Add(integers[0], integers[3]).Cmp(integers[1].Add(integers[1], integers[2])) == 0
-	}
-	sameNames := func(object map[string]any) bool {
-		return object != nil && maps.EqualFunc(object, objects[0], func(_, _ any) bool { return true })
-	}
-	for name := range objects[0] {
-		if !added(objects[0][name], objects[1][name], objects[2][name], objects[3][name]) {
-			return false
-		}
-	}
-	return sameNames(objects[0]) && sameNames(objects[1]) && sameNames(objects[2]) && sameNames(objects[3])
+	return !slices.Contains(integers[:], nil) && integers[0].Add(integers[0], integers[3]).Cmp(integers[1].Add(integers[1], integers[2])) == 0
 }
