@@ -196,7 +196,7 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	go o.obeyInit(ctx, n, logger)
 	go o.noteJoining(ctx, n, logger)
 	config.Gateway, config.Check, config.Spared, config.Logger = n.Gateway(), monitor.Check(n), n.Spared, logger
-	config.Naming, config.WithinRate = n.Naming, n.Gateway().WithinRate
+	config.Naming, config.WithinRate, config.Culprits = n.Naming, n.Gateway().WithinRate, node.CulpritsOf(n)
 	go n.ShareRates(ctx)
 	config.Admission = admission.Config{MemoryBytes: nodeConfig.MemoryBytes, Cores: usableCores, MaxWait: o.timeout * 2 / 5, Serving: n.Gateway().Serving, Apart: n.Apart, Saturated: cores.Saturated, Lagging: node.LagOf(n), Peers: node.PeersOf(n)}
 	go memory.Yield(ctx, n.Bodies())

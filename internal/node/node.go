@@ -50,6 +50,7 @@ type Node struct {
 	rotations errands
 	tokens    tokenCopies
 	places    places
+	culprits  Culprits
 	written   *meter.FS
 	room      *room.FS
 	sealed    bool // by this process
@@ -90,6 +91,7 @@ func Start(cfg Config) (*Node, error) {
 	rpc.OnCall(n.endpoint, rpc.Ability, n.answerAbility)
 	serveDemands(n.endpoint)
 	n.places.serve(n)
+	n.culprits.serve(n)
 	rpc.OnCall(n.endpoint, rpc.Survey, n.surveys.answer)
 	rpc.OnCall(n.endpoint, rpc.Rotation, n.rotations.answer)
 	if cfg.Note != nil {

@@ -125,6 +125,8 @@ const (
 
 	LastPlea // a Plea from a node that has no room for reads either; it needs version 10
 
+	Blame // the session whose request is stopping a node; it needs version 10
+
 	kinds
 )
 

@@ -96,6 +96,7 @@ var kindNames = map[Kind]string{
 	LastPlea:       "last_plea",
 	Tokens:         "tokens",
 	Places:         "places",
+	Blame:          "blame",
 	Consult:        "consult",
 	Deal:           "deal",
 	Undeal:         "undeal",

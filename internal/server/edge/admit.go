@@ -25,6 +25,9 @@ func (x *Exchange) admit() *api.Problem {
 		}
 		return p
 	}
+	if x.isBlamed() {
+		return blamed
+	}
 	if x.needsSession() && !x.Caller.Grant.HasSessions() {
 		return api.Problemf(api.Forbidden, "Your token is only for /metrics: use one that may read or write shards.")
 	}

@@ -36,10 +36,11 @@ const maxBatch = 64
 type batch struct {
 	server   *Server
 	parser   *http1.Parser
-	ordering bool     // its round has been started, and not yet heard
-	parts    [][]byte // of one write
-	room     []byte   // see Post.Room
-	wake     func()   // serves it again, and is bound once
+	ordering bool      // its round has been started, and not yet heard
+	parts    [][]byte  // of one write
+	room     []byte    // see Post.Room
+	wake     func()    // serves it again, and is bound once
+	served   *Exchange // the last that it has turned to
 
 	work
 	announcement gateway.Announcement
@@ -110,6 +111,7 @@ func (b *batch) Serve() {
 
 // serve is the life of every request. It can be called again at any point, and goes on from there.
 func (b *batch) serve() {
+	defer b.blameOnPanic()
 	if b.ordering {
 		if b.round.Hear(); b.polled { // any other has also waited for the tick
 			b.server.ticker.CountRound(time.Since(b.submittedAt))
@@ -405,7 +407,7 @@ func (b *batch) setAside(x *Exchange, s state) { b.in[s].push(b.turnFrom(x)) }
 // turnTo makes x the request that is being served.
 func (b *batch) turnTo(x *Exchange) {
 	assert.That(x.batch == nil && x.conn != nil, "a request is served by one batch at a time, and not after its end")
-	x.batch = b
+	x.batch, b.served = b, x
 }
 
 // turnFrom undoes that, and returns x for a queue or a lobby. Another goroutine may take it from there at once.

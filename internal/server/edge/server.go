@@ -83,6 +83,8 @@ type Config struct {
 	// WithinRate, if set, counts a request of a token's holder, and says whether its quota allows it.
 	WithinRate func(holder string) bool
 
+	Culprits Culprits // may be nil
+
 	MaxConnections int
 	Admission      admission.Config
 

@@ -46,6 +46,7 @@ type Config struct {
 	TLS            *tls.Config
 	Balancers      networks.List
 	WithinRate     func(holder string) bool
+	Culprits       edge.Culprits
 	MaxConnections int
 	Admission      admission.Config
 	Logger         *slog.Logger
@@ -68,7 +69,7 @@ func New(cfg Config) *Server {
 		Gateway: cfg.Gateway, Match: s.match, Timeout: cfg.Timeout, Drain: cfg.Drain, Naming: cfg.Naming,
 		Tokens: cfg.Tokens, AdminToken: cfg.AdminToken, TokensFile: cfg.TokensFile, ReplacedTokens: cfg.ReplacedTokens,
 		AllowedHosts: slices.Concat(cfg.AllowedHosts, s.mounts.hosts()), OwnHost: cfg.OwnHost, TLS: cfg.TLS, Balancers: cfg.Balancers,
-		WithinRate: cfg.WithinRate, MaxConnections: cfg.MaxConnections, Admission: cfg.Admission, Logger: cfg.Logger,
+		WithinRate: cfg.WithinRate, Culprits: cfg.Culprits, MaxConnections: cfg.MaxConnections, Admission: cfg.Admission, Logger: cfg.Logger,
 	})
 	s.Admin = adminapi.New(s.Server, adminapi.Config{Check: cfg.Check, Status: cfg.Status, Remove: cfg.Remove, Spared: cfg.Spared})
 	s.s3 = s3api.Endpoint{Server: s.Server, Mounts: s.mounts, ToolExit: cfg.ToolExit}
