@@ -16,8 +16,8 @@ import (
 // Unauthorized is the code of a refusal for want of a token.
 const Unauthorized = readgate.Unauthorized
 
-// lastChance is how long a request that has reached its deadline waits for the table. Its answer is then still in time.
-const lastChance = (timing.AnswerWithin - timing.RequestTimeout) * 3 / 4
+// lastChance is how long after its deadline a request may wait for the table. Its answer is then still in time, also on a busy node.
+const lastChance = (timing.AnswerWithin - timing.RequestTimeout) / 2
 
 // A source says where a grant was found. It is zero for one that cannot end.
 type source struct {
@@ -42,7 +42,7 @@ func (g *Grant) Check(ctx context.Context) error {
 	s := g.source.store
 	if deadline, ok := ctx.Deadline(); ok && time.Until(deadline) < lastChance { // a read is held up to its deadline
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(context.Background(), lastChance)
+		ctx, cancel = context.WithDeadline(context.Background(), deadline.Add(lastChance))
 		defer cancel()
 	}
 	if now := time.Now(); s.cache.Load().age(now) >= MaxTableAge && s.refresh(ctx, now) != nil {

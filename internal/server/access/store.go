@@ -14,6 +14,7 @@ import (
 
 	"readgate"
 	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
 )
@@ -213,7 +214,9 @@ func (s *Store) refreshUnless(ctx context.Context, willDo func(*snapshot) bool) 
 	if willDo(s.cache.Load()) {
 		return nil
 	}
-	time.Sleep(time.Until(s.fetched.Add(minFetchGap)))
+	if gap := time.Until(s.fetched.Add(minFetchGap)); gap > 0 && !wait.For(ctx, gap) {
+		return ctx.Err()
+	}
 	return s.fetch(ctx)
 }
 

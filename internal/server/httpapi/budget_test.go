@@ -151,3 +151,32 @@ func TestAPipelinedRequestIsAnsweredInTime(t *testing.T) {
 		})
 	}
 }
+
+// A lateReader is a gateway whose reads end some time after their deadlines, as one that has just caught up does.
+type lateReader struct {
+	*gateway.Gateway
+	by     time.Duration
+	beside func()
+}
+
+func (g lateReader) FinishRead(ctx context.Context, r *gateway.Reading) (readgate.ShownDocument, error) {
+	doc, err := g.Gateway.FinishRead(ctx, r)
+	g.beside()
+	<-ctx.Done()
+	time.Sleep(g.by)
+	return doc, err
+}
+
+// After a cut the node's table of tokens is too old as well, and such a read waits for a new one.
+func TestAReadThatNeedsTheTokensAtItsDeadlineIsAnsweredInTime(t *testing.T) {
+	for _, by := range []time.Duration{0, 90 * time.Millisecond, 180 * time.Millisecond} {
+		withAFollowerToCut(t, func(t *testing.T, c *nodetest.Cluster, leader, follower int, cut func()) {
+			bearer, _ := pipeNode(t, c.Nodes[leader], 0).issue(0)
+			server := httpapi.New(httpapi.Config{Gateway: lateReader{c.Nodes[follower].Gateway(), by, cut}, Tokens: edge.TokensRequired})
+			n, began := &pipedNode{server, t, listenOnPipes(t, server)}, time.Now()
+			if n.do("GET "+bobsPlan, "", bearer).want(http.StatusServiceUnavailable, readgate.Unavailable); time.Since(began) > timing.AnswerWithin {
+				t.Errorf("a read that was late by %v took %v", by, time.Since(began))
+			}
+		})
+	}
+}
