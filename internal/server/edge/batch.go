@@ -9,6 +9,7 @@ import (
 	"readgate/internal/base/assert"
 	"readgate/internal/base/cores"
 	"readgate/internal/base/trail"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/gateway"
 	"readgate/internal/server/api"
@@ -315,7 +316,11 @@ func (b *batch) advance(x *Exchange, p *api.Problem) {
 	x.filing.complete(x)
 	x.filing.release(x)
 	if p == overloaded || p == overRate {
-		b.turnAway(x)
+		b.turnAway(x, &b.server.refused, sendOverloaded)
+		return
+	}
+	if p == tooManyStrangers && wait.HasLeft(x.Ctx, 2*dismissalDelay) {
+		b.turnAway(x, &b.server.dismissed, sendTooManyStrangers)
 		return
 	}
 	if p != nil {

@@ -10,6 +10,7 @@ import (
 	"readgate"
 	"readgate/internal/gateway/admission"
 	"readgate/internal/server/api"
+	"readgate/internal/server/schedule"
 )
 
 // This file keeps a flood in batches. A read or commit that has to queue leaves its batch and
@@ -95,13 +96,13 @@ func (x *Exchange) afterQueue(err error) *api.Problem {
 }
 
 // turnAway gives back all that a refused request holds, and leaves its answer to a later batch.
-func (b *batch) turnAway(x *Exchange) {
+func (b *batch) turnAway(x *Exchange, lobby *schedule.Lobby[*Exchange], send Handler) {
 	x.Req.SkipBuffered()
 	x.Req.ReleaseParser()
 	x.body.release()
 	x.pass.Leave()
-	x.next.await(refused, sendOverloaded)
-	b.server.refused.Enter(b.turnFrom(x))
+	x.next.await(refused, send)
+	lobby.Enter(b.turnFrom(x))
 }
 
 func sendOverloaded(x *Exchange) *api.Problem {

@@ -113,6 +113,7 @@ type Server struct {
 	woken     schedule.Lobby[*Exchange]
 	guessed   schedule.Lobby[*Exchange]
 	refused   schedule.Lobby[*Exchange]
+	dismissed schedule.Lobby[*Exchange]
 	resumed   resumed
 	sleepers  sleepers
 	ticker    schedule.Ticker
@@ -150,6 +151,7 @@ func New(cfg Config) *Server {
 	s.woken = schedule.Lobby[*Exchange]{Delay: gatherDelay, Open: s.serveLobby}
 	s.guessed = schedule.Lobby[*Exchange]{Open: func(waiting []*Exchange) { s.serveTogether(waiting, false, (*batch).start) }}
 	s.refused = schedule.Lobby[*Exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
+	s.dismissed = schedule.Lobby[*Exchange]{Delay: dismissalDelay, Open: s.serveLobby}
 	s.ticker.Idle, s.ticker.Spare = cores.Idle, cores.Spare
 	s.ticker.Agree = func(tick time.Duration) time.Duration { return cfg.Gateway.SetTick(tick) } // the leader may ask for a longer one
 	s.http1 = http1.New(http1.Config{

@@ -23,7 +23,7 @@ const (
 const (
 	queued   = batchStates + iota // the admission of its work
 	sleeping                      // a change of its session (waiting.go), or a guess at its shard's version
-	refused                       // the end of admission.RefusalDelay
+	refused                       // the end of admission.RefusalDelay, or of dismissalDelay
 )
 
 // A step is the rest of a handler that has stopped, so that its goroutine can serve other requests.

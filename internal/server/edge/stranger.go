@@ -2,6 +2,7 @@ package edge
 
 import (
 	"context"
+	"time"
 
 	"readgate"
 	"readgate/internal/gateway/admission"
@@ -31,6 +32,14 @@ func (w *strangersWait) Close() error {
 
 var tooManyStrangers = api.Problemf(readgate.Unavailable,
 	"Too many requests are waiting for this node to check their tokens: wait, and send the same request again, with the same Idempotency-Key if it had one.")
+
+// dismissalDelay holds that refusal back, with no goroutine. A client that ignores Retry-After would otherwise keep a core busy, and cut others' waits ever shorter.
+const dismissalDelay = time.Second
+
+func sendTooManyStrangers(x *Exchange) *api.Problem {
+	x.Refuse(tooManyStrangers)
+	return nil
+}
 
 // asStranger takes a step whose waits for the sender's identity may be cut short.
 func (x *Exchange) asStranger(step func() *api.Problem) *api.Problem {

@@ -17,7 +17,7 @@ import (
 )
 
 func TestFewRequestsWaitForTokensInAnOutage(t *testing.T) {
-	const requests, room = 30, 8
+	const requests, room = 20, 8
 	for name, cfg := range map[string]httpapi.Config{
 		"by memory": {Admission: admission.Config{MemoryBytes: room * 256 << 10}}, "by connections": {MaxConnections: 3 * room},
 	} {
@@ -47,7 +47,8 @@ func TestFewRequestsWaitForTokensInAnOutage(t *testing.T) {
 					})
 					time.Sleep(time.Millisecond)
 				}
-				time.Sleep(100 * time.Millisecond)
+				equal(t, "requests that have no answer at once", waiting.Load(), requests)
+				time.Sleep(1100 * time.Millisecond)
 				equal(t, "requests that wait", waiting.Load(), room)
 				c.Net.Heal()
 				all.Wait()
