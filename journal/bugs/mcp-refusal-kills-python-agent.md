@@ -28,6 +28,9 @@ A refused `initialize` or `tools/list` got a JSON-RPC error, which the SDK raise
 
 [Places for attempts](../admitting-attempts.md) cure none of these. They order the queue for work, whose refusals are tool errors already. These come from an outage, or from a lack of memory or connections.
 
+A 200 with an error in its body would keep the SDK alive after a cancellation. That was weighed, and not built. The protocol demands an error status there, and a client that repeats a notice
+until it gets no error would stop too soon, so a stale write could pass in place of this outage. The SDK of 1.28.1 sends no cancellation at a timeout. Later ones were not tried.
+
 Nothing wrong is accepted in any of them. The session is the URL's, so an agent that connects again has lost nothing.
 
 **Cost.** A client that retried by HTTP's 429 or 503 now gets the tool error, as it already did for the gateway's refusals. The metrics still count the refusal.

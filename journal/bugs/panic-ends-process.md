@@ -1,6 +1,6 @@
 # panic-ends-process
 
-Status: fixed for pure work, and open for the rest.
+Status: fixed for pure work. Any other panic still ends its node, but that request no longer reaches the next.
 
 **Found by** the independent review of the design, by a model.
 
@@ -19,7 +19,14 @@ If a search panics on another node, that node survives, and the search ends in 5
 and their steps change the gateway's copies of sessions, its cache and its sent set. A node that went on after a panic in the middle of those could accept a stale write, or hang,
 which is worse than a stop that the cluster rides out. No request is known that does it.
 
-**Cost.** A deferred call each time that a replica's mutex is taken, and a few for each write.
+**Node after node.** From version 10, a node whose request panics first sends the other nodes that request's session, and cuts itself off. It waits up to 100 ms for that to leave, and then ends as before.
+The others give that session 503 for ten minutes (`node/culprits.go`). It is the session and not the request, since a retry may differ, and 503 since the first copy may have been applied.
+To answer 500 before ending was not built: S3's libraries repeat a 500.
 
-**Tests.** `TestAPanicInAReplicaStopsTheNodeAndDoesNotHangIt` in `internal/replica`. `TestAPanicInAnAgentsRequestDoesNotEndTheProcess` in `internal/server/httpapi` plants a bug outside pure work, and is expected to fail.
+That does not cover a panic before the session is known, in a step that a batch shares, or on another goroutine, such as a convoy's. Nor does it stop a second session from meeting the same bug.
+A node that starts afterwards has not been told. It was tested in two halves, since no request is known that would show it on real nodes.
+
+**Cost.** A session that only happened to meet broken state is refused for those ten minutes. A deferred call each time that a replica's mutex is taken, and a few for each write.
+
+**Tests.** `TestAPanicInAReplicaStopsTheNodeAndDoesNotHangIt` in `internal/replica`. `TestAPanicInAnAgentsRequestDoesNotEndTheProcess` in `internal/server/httpapi` plants a bug outside pure work, and is expected to fail. It also checks that the session is blamed, and `TestASessionThatHasStoppedANodeReachesNoOther` the rest.
 `TestAPanicInAWriteCostsOnlyItsCommit` in `internal/gateway`, `TestAPanicLeavesNoFalseFindings` in its `part`, `TestAPanicInASearchIsItsError` in `internal/base/grep` and `TestAPanicInDecodingGets500` in `internal/server/s3api` all failed before.

@@ -15,6 +15,6 @@ Patience only makes that happen sooner: with more writers the default holds fill
 
 **Cost.** Writers past a bound make more attempts in vain, as under the default patience or without turns. They got 429 before.
 
-**What remains.** A commit with a body of over 64 KiB keeps that in the pool of buffers during a default hold, which this does not bound. That was not tried.
+**What remains.** A commit with a body of over 64 KiB keeps that in the pool of buffers during a default hold, which [is now bounded too](held-commits-keep-buffers.md).
 
 **Test.** `TestWritersThatAreHeldForTurnsLeaveRoomForOthers` in `internal/server/httpapi`, and `TestHoldsForTurnsGetShorterAsTheyFillTheNode` in `internal/gateway/admission`.

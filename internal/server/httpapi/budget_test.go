@@ -17,6 +17,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
 // stalledPipes are those of a node that does not run until some time. Like sockets, they know when their bytes came.
@@ -116,6 +117,9 @@ func TestOnlyTheClientsOwnTimeDelaysItsAnswer(t *testing.T) {
 				answerOf(t, resp, err).want(http.StatusServiceUnavailable, readgate.Unavailable)
 				if took := time.Since(began); (took - c.due).Abs() > timeout/100 {
 					t.Errorf("the answer took %v, and was due after %v", took, c.due)
+				}
+				if took := time.Since(began); c.stallUntil > timeout {
+					knownbug.Open(t, "answer-takes-over-4s", took <= timing.AnswerWithin, "the answer took %v", took)
 				}
 			})
 		})
