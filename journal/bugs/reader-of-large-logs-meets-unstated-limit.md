@@ -1,6 +1,6 @@
 # reader-of-large-logs-meets-unstated-limit
 
-Status: fixed, in the manual.
+Status: fixed.
 
 **Found by** the independent reading of the code, by a model.
 

@@ -19,13 +19,13 @@ func (x *Exchange) admit() *api.Problem {
 	if surplus && !x.mayBeNotice() {
 		return overloaded
 	}
-	if p := x.asStranger(x.recognize); p != nil {
+	if p := asStranger(x, func() *api.Problem { return recognize(x) }); p != nil {
 		if asksAgain(x, p) {
 			Post{x}.readUnidentified()
 		}
 		return p
 	}
-	if x.isBlamed() {
+	if isBlamed(x) {
 		return blamed
 	}
 	if x.needsSession() && !x.Caller.Grant.HasSessions() {
@@ -42,7 +42,7 @@ func (x *Exchange) admit() *api.Problem {
 	return nil
 }
 
-func (x *Exchange) recognize() (p *api.Problem) {
+func recognize(x *Exchange) (p *api.Problem) {
 	if x.Caller.Grant == nil { // or else it repeats a precedent
 		p = x.identify()
 	}

@@ -45,7 +45,7 @@ func (b *budget) open(conn *http1.Conn, ahead holdUp) {
 		return
 	}
 	b.reserve = 0
-	if _, used := conn.Taken(); used < ahead.through {
+	if _, used := http1.BytesTaken(conn); used < ahead.through {
 		b.began = b.paused.Add(-b.clock.Timeout)
 	}
 }
@@ -55,7 +55,7 @@ func (b *budget) close(status int, h *holdUp) {
 	if h.lasts = Retryable(status) && time.Until(b.deadline()) < b.clock.Timeout/4; !h.lasts {
 		return
 	}
-	if all, used := b.conn.Taken(); used > h.through { // or it was only refused with an earlier one
+	if all, used := http1.BytesTaken(b.conn); used > h.through { // or it was only refused with an earlier one
 		h.through = all
 	}
 }

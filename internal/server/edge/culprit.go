@@ -17,7 +17,7 @@ type Culprits interface {
 var blamed = api.Problemf(readgate.Unavailable,
 	"A request of your session has met a bug and stopped a node, so the session is refused for some minutes: tell the operator, and then send the same request again, with the same Idempotency-Key if it had one.")
 
-func (x *Exchange) isBlamed() bool {
+func isBlamed(x *Exchange) bool {
 	culprits := x.server.cfg.Culprits
 	return culprits != nil && x.needsSession() && culprits.Has(x.Caller.Session)
 }

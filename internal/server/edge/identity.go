@@ -53,7 +53,7 @@ func (x *Exchange) Rename() (bool, *api.Problem) {
 
 // AwaitNaming is identity.Resolver.AwaitNaming.
 func (x *Exchange) AwaitNaming() (naming cluster.Naming, _ *api.Problem) {
-	p := x.asStranger(func() (p *api.Problem) {
+	p := asStranger(x, func() (p *api.Problem) {
 		naming, p = x.server.identity.AwaitNaming(x.Ctx, x.head().Route, identifying{x})
 		return p
 	})
@@ -63,7 +63,7 @@ func (x *Exchange) AwaitNaming() (naming cluster.Naming, _ *api.Problem) {
 // FindSession returns the session of a request that is refused before it has been identified, or "".
 func (x *Exchange) FindSession() string {
 	caller, head := api.Caller{Gateway: x.server.cfg.Gateway}, x.conn.headOf(x.Req.Header, &x.Target, KindCommit)
-	if x.asStranger(func() *api.Problem {
+	if asStranger(x, func() *api.Problem {
 		_, p := x.server.identity.Identify(x.Ctx, &head, &caller, identifying{x})
 		return p
 	}) != nil {

@@ -42,7 +42,7 @@ func sendTooManyStrangers(x *Exchange) *api.Problem {
 }
 
 // asStranger takes a step whose waits for the sender's identity may be cut short.
-func (x *Exchange) asStranger(step func() *api.Problem) *api.Problem {
+func asStranger(x *Exchange, step func() *api.Problem) *api.Problem {
 	x.stranger.identifying = true
 	p := step()
 	w := x.stranger.wait

@@ -217,7 +217,7 @@ func (c *Conn) awaitRequest() {
 		c.records.began = time.Time{}
 	}
 	first := make([]byte, lookAheadBytes)
-	n, err := c.take(first)
+	n, err := take(c, first)
 	if n == 0 {
 		c.endAfterWatch(err)
 		return

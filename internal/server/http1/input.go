@@ -152,37 +152,37 @@ func (in *input) Read(p []byte) (int, error) {
 		c.records.reader = c
 		defer func() { c.records.reader = nil }()
 	}
-	n, err := c.take(p)
+	n, err := take(c, p)
 	if errors.Is(err, os.ErrDeadlineExceeded) && socket.Readable(c.socket) { // this node stalled, and not the client
 		c.setReadDeadline(time.Now().Add(stallTimeout))
-		n, err = c.take(p)
+		n, err = take(c, p)
 	}
 	c.readFailed = err != nil
 	return n, err
 }
 
-func (c *Conn) take(p []byte) (int, error) {
+func take(c *Conn, p []byte) (int, error) {
 	n, err := c.stream.Read(p)
 	c.takenBytes += int64(n)
 	return n, err
 }
 
-// Taken returns how many bytes have been taken from the stream, and how many of those have been given to requests.
-func (c *Conn) Taken() (all, used int64) { return c.takenBytes, c.takenBytes - int64(len(c.pending)) }
+// BytesTaken returns how many bytes have been taken from a connection, and how many of those have been given to requests.
+func BytesTaken(c *Conn) (all, used int64) { return c.takenBytes, c.takenBytes - int64(len(c.pending)) }
 
 // readNow is a read of the stream that fails with socket.ErrWouldWait instead of waiting.
 func (c *Conn) readNow(p []byte) (int, error) {
 	if c.paced != nil {
 		c.paced.SetNonBlocking(true)
 		defer c.paced.SetNonBlocking(false)
-		return c.take(p)
+		return take(c, p)
 	}
 	deadline := time.Now()
 	if socket.Readable(c.socket) {
 		deadline = deadline.Add(stallTimeout)
 	}
 	c.setReadDeadline(deadline)
-	n, err := c.take(p)
+	n, err := take(c, p)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = socket.ErrWouldWait
 	}

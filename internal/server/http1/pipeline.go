@@ -24,7 +24,7 @@ func (c *Conn) mayLeavePipeline() bool {
 func (c *Conn) awaitLeaving() {
 	c.setReadDeadline(time.Now().Add(closedFirstWithin + socket.FlightOf(c.socket).RoundTrip))
 	for more := make([]byte, MaxHeadBytes); len(c.pending) < MaxHeadBytes && onlyReads(c.pending); {
-		n, err := c.take(more)
+		n, err := take(c, more)
 		if n > 0 {
 			c.pending, c.searched = append(c.pending, more[:n]...), false
 			continue
