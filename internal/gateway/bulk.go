@@ -12,6 +12,8 @@ import (
 // apply. Bulk commits can: as long as the leader's own replicas kept up, those of slower nodes would fall behind without bound.
 const (
 	minBulkWrites = 16
+	// A join is such a commit too: each replica puts its copies into the session one by one.
+	minBulkCopies = 2000
 	// maxBulkWait slows a loader that waits for its answers, and leaves a commit time to be answered.
 	maxBulkWait = time.Second
 )

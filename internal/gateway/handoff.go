@@ -63,6 +63,9 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 		if err != nil {
 			return r, err
 		}
+		if h.reads() >= minBulkCopies && len(k.view.Reads) > 0 { // a fork's copies are stored as they come
+			k.awaitReplicas(ctx)
+		}
 	}
 	k.bill.copies = min(h.reads(), cmp.Or(len(h.only), math.MaxInt)) * admission.CopyWork
 	if err := k.pay(ctx); err != nil {

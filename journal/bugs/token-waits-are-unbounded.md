@@ -13,7 +13,8 @@ The same bound covers waits for an issuer, for the cluster's naming and for a qu
 
 **What lost.** To refuse the newest would let a flood of unknown tokens shut out every new token. The first build refused at once, and a flood that ignored `Retry-After` then made five times as many requests as before.
 
-**Result.** With that first build, on a machine at a load of 190, the same burst peaked at 303 and 354 MiB, and one of 12,000 at 168. So a burst can still pass a small budget for a moment: a wait that has been cut keeps its stack until it runs.
+**Result.** In three runs each on two idle cores, 12,000 agents took the node to 398–410 MiB before, and 153–186 after.
+On a machine at a load of 190, 15,000 took an earlier build of the fix to 303 and 354 MiB: a wait that has been cut keeps its stack until it runs.
 
 **Cost.** An agent whose wait was cut comes back up to 4 s after the outage has ended. With `--memory 1GiB` that begins at 3,000 waiting requests.
 
