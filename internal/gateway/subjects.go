@@ -7,8 +7,8 @@ import (
 
 	"readgate"
 	"readgate/internal/base/parallel"
-	"readgate/internal/consensus/submit"
 	"readgate/internal/base/wait"
+	"readgate/internal/consensus/submit"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
