@@ -1,6 +1,7 @@
 package faulttest
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,8 +11,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -337,18 +340,27 @@ func TestAFullDisk(t *testing.T) {
 		ballast, err := os.Create(filepath.Join(dir, "ballast"))
 		must(c.t, err)
 		defer ballast.Close()
-		leaving := *c.nodes[victim]
-		c.nodes[victim].process = nil // so that its exit is expected
-		c.t.Cleanup(func() { _ = leaving.process.Kill() })
-		c.await("the node gives up", func() bool {
-			for block := make([]byte, 4096); err == nil; {
-				_, err = ballast.Write(block)
+		filling, stop := context.WithCancel(c.t.Context())
+		var filler sync.WaitGroup
+		filler.Go(func() {
+			for block := make([]byte, 4096); filling.Err() == nil; {
+				if _, err := ballast.Write(block); err != nil {
+					time.Sleep(5 * time.Millisecond)
+				}
 			}
-			err = nil
-			return !leaving.alive()
 		})
+		defer filler.Wait()
+		defer stop()
+		c.await("the node waits for room", func() bool {
+			_ = os.RemoveAll(filepath.Join(dir, "reserve")) // it would last for minutes; the node may be changing it
+			log, _ := os.ReadFile(dir + ".log")
+			return strings.Contains(string(log), "the disk is full, so the node waits")
+		})
+		c.nodes[victim].paused = true // it serves nobody, but must not exit
 		c.carriesOn()
+		stop()
+		filler.Wait()
 		must(c.t, ballast.Truncate(0))
-		c.start(victim)
+		c.nodes[victim].paused = false
 	})
 }
