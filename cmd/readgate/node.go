@@ -184,6 +184,9 @@ func (o *nodeOptions) run(ctx context.Context, logger *slog.Logger) error {
 	}
 	nodeConfig := o.nodeConfig(network, logger)
 	nodeConfig.KeptBars, nodeConfig.GiveUp = bars, ctx.Done()
+	var host cores.Host
+	go host.Watch(ctx)
+	nodeConfig.StolenPercent = host.StolenPercent
 	n, closeIt, err := o.startWithNote(nodeConfig)
 	if err != nil {
 		return err

@@ -118,6 +118,7 @@ type Peer struct {
 	silences silences
 	meter    lateness.Meter
 	board    lateness.Board
+	hunger   hunger
 	vouch    rejoin.Vouch    // the latest that was a loss; see loss.go
 	member   *member         // set while it runs Raft
 	hosts    *hosts.Register // whose roster and bars any goroutine may ask for

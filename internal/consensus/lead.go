@@ -10,7 +10,7 @@ import (
 	"readgate/internal/core/cluster"
 )
 
-// Raft keeps a leader in office while it reaches a majority of the members at all. It may be slow, reach no other node,
+// Raft keeps a leader in office while it reaches a majority of the members at all. It may be slow or starved, reach no other node,
 // or be where an operator does not want it. So a leader passes the lead on once another member has been better on one of
 // those grounds for some time. Nothing is ordered during a transfer, so the heir must be able to take it at once.
 // The lead never goes to a slow member on any ground.
@@ -40,14 +40,18 @@ type ground struct {
 	holds func(o *leaderState, heir *cluster.Report) bool
 }
 
-const groundCount = 3
+const groundCount = 4
 
 // grounds has the weightiest first.
 var grounds = [groundCount]ground{
 	{"this node is slow, and another member is not", true, reviewTicks * timing.RaftTick, func(o *leaderState, heir *cluster.Report) bool {
 		since, slow := o.board.SlowSince(o.Self.ID)
-		another := !o.hasGivenWay() || since.Before(o.opened) || since.Sub(o.opened) > slowedWithin || o.board.Worst(o.Self.ID).Outweighs(o.gaveWay.score)
+		another := !o.hasGivenWay() || o.beganApartFromLead(since) || o.board.Worst(o.Self.ID).Outweighs(o.gaveWay.score)
 		return slow && another && !o.board.Burdened() && o.unheard(heir) >= 0
+	}},
+	{"this node's host withholds its cores, and another member's does not", true, starvedFor, func(o *leaderState, heir *cluster.Report) bool {
+		another := !o.hasGivenWay() || o.beganApartFromLead(o.hunger.since)
+		return o.hunger.exceeds(heir.StolenPercent) && another && o.unheard(heir) >= 0
 	}},
 	// A node that has just come back may reach one member a little before another, so this takes a lasting difference.
 	{"another member hears nodes that this one does not", true, timing.LiveWithin, func(o *leaderState, heir *cluster.Report) bool {
@@ -77,6 +81,11 @@ func (h handover) lately() bool { return !h.at.IsZero() && time.Since(h.at) < gi
 
 // hasGivenWay does not count a transfer of this term, which has failed.
 func (o *leaderState) hasGivenWay() bool { return o.gaveWay.lately() && o.gaveWay.term != o.term }
+
+// beganApartFromLead reports whether a fault that began at some time cannot have come with the lead.
+func (o *leaderState) beganApartFromLead(began time.Time) bool {
+	return began.Before(o.opened) || began.Sub(o.opened) > slowedWithin
+}
 
 // reviewLead is called every reviewTicks. If another member is better still than the heir, the lead moves again.
 func (o *leaderState) reviewLead() {
@@ -122,7 +131,7 @@ func (o *leaderState) unheard(heir *cluster.Report) int {
 
 // wouldLead reports whether the member is ready to be given the lead for no fault of the leader's.
 func (m *member) wouldLead() bool {
-	return m.fitToLead() && m.stops.began.IsZero() && !m.rejoin.Behind() && !m.gaveWay.lately()
+	return m.fitToLead() && m.stops.began.IsZero() && !m.rejoin.Behind() && !m.gaveWay.lately() && !m.hunger.starved()
 }
 
 // well reports whether another member would lead as well as this one.
@@ -139,7 +148,7 @@ func (o *leaderState) passLead(heir cluster.MemberID, why string) bool {
 	}
 	//sim:probe lead passed on
 	o.Logger.Info("handing over the lead, as "+why, "peer", heir.Node(), "led", time.Since(o.opened).Round(time.Millisecond), "slow", o.board.Slow(),
-		"hears", o.heardWithin(timing.LiveWithin))
+		"hears", o.heardWithin(timing.LiveWithin), "stolen_percent", o.hunger.percent)
 	o.raft.TransferLeader(uint64(heir))
 	return true
 }

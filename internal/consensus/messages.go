@@ -77,6 +77,9 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	if c.Added(4, p.measures.Stops > 0 || len(p.measures.Links) > 0) {
 		p.measures.Fields(c)
 	}
+	if c.Added(5, p.report.StolenPercent > 0) {
+		wire.Int(c, &p.report.StolenPercent)
+	}
 }
 
 // A heartbeatReply answers a heartbeat.

@@ -44,6 +44,8 @@ type Config struct {
 	Note func() []byte
 	// Birth, if set, returns a text that a file keeps for life and that no copy of it has, or "" if there is none.
 	Birth func(path string) string
+	// StolenPercent, if set, returns how much of the time that the node's cores want their host withholds.
+	StolenPercent func() int
 	// NoteLasts is the caller's word that after Close it passes the note on, even to another boot or host.
 	NoteLasts bool
 	Network   transport.Network

@@ -190,6 +190,9 @@ func assemble(cfg Config, broken chan error) (n *Node, err error) {
 			n.store.Holdings(r)
 			n.holder.Holdings(r)
 			r.Stalled = n.stalledFor()
+			if cfg.StolenPercent != nil && n.directory.Version() >= 10 {
+				r.StolenPercent = cfg.StolenPercent()
+			}
 		},
 		OneHost: cfg.OneHost, NoteLasts: cfg.NoteLasts, KeptBars: cfg.KeptBars, Placement: cfg.Placement, WindowSize: cfg.WindowSize, LogBytes: cfg.LogBytes,
 	})

@@ -16,6 +16,7 @@ func readHost() (h hostTimes) {
 	for core, t := range stat.CPU {
 		if allowed.IsSet(int(core)) {
 			h.idle += t.Idle + t.Iowait
+			h.stolen += t.Steal
 			h.all += t.Idle + t.Iowait + t.User + t.Nice + t.System + t.IRQ + t.SoftIRQ + t.Steal
 		}
 	}

@@ -56,7 +56,7 @@ func (w *idleness) observe(now reading, due bool) {
 	host := w.readHost()
 	if !w.due || took >= maxCollection {
 		w.took, w.cpu = w.took+took, w.cpu+now.cpu-w.last.cpu
-		w.host = hostTimes{w.host.idle + host.idle - w.lastHost.idle, w.host.all + host.all - w.lastHost.all}
+		w.host = hostTimes{idle: w.host.idle + host.idle - w.lastHost.idle, all: w.host.all + host.all - w.lastHost.all}
 	}
 	if w.last, w.lastHost, w.due = now, host, due; w.took >= idleWindow {
 		used := float64(w.cpu) / float64(w.took)
@@ -74,7 +74,7 @@ func setIdle(used, idle float64, known bool) {
 }
 
 // hostTimes are totals, in seconds, of the cores on which the process may run.
-type hostTimes struct{ idle, all float64 }
+type hostTimes struct{ idle, stolen, all float64 }
 
 func (h hostTimes) idleSince(last hostTimes) float64 {
 	if h.all <= last.all {

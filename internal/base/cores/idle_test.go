@@ -27,7 +27,7 @@ func TestACollectionDoesNotSaturateTheCores(t *testing.T) {
 	} {
 		for range step.samples {
 			now.at, now.cpu = now.at.Add(sampleEvery), now.cpu+time.Duration(step.used*float64(sampleEvery))
-			host = hostTimes{host.idle + 8 - step.used, host.all + 8}
+			host = hostTimes{idle: host.idle + 8 - step.used, all: host.all + 8}
 			w.observe(now, step.due)
 		}
 		if Saturated() != step.saturated {

@@ -76,6 +76,8 @@ type Report struct {
 	Hears int
 	// WouldLead is set if it is a member that is ready to be given the lead.
 	WouldLead bool
+	// StolenPercent is how much of the time that its cores want their host withholds. It is 0 before version 10, and is coded like Current.
+	StolenPercent int
 }
 
 // Fields implements wire.Message.
