@@ -105,7 +105,7 @@ func (r *resumed) Serve() {
 	waiting := r.waiting
 	r.waiting = nil
 	r.mu.Unlock()
-	r.server.serveTogether(waiting, false, (*batch).Serve)
+	r.server.serveTogether(waiting, (*batch).Serve)
 }
 
 func answerCommit(x *Exchange) *api.Problem {

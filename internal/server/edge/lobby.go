@@ -18,7 +18,7 @@ import (
 // about the same time. Refusals, which are held back for a moment, are sent in batches too.
 
 const (
-	// gatherDelay is the longest that a request whose turn has come waits for others.
+	// gatherDelay is how long a request whose turn has come waits for others, if the tick is shorter.
 	gatherDelay = time.Millisecond
 	// A round ends at the deadline of its first request, which must not be much earlier than the others'.
 	maxDeadlineSpread = 200 * time.Millisecond
@@ -81,7 +81,10 @@ func (x *Exchange) BeforeSleep() {
 }
 
 // Wake implements admission.Sleeper.
-func (x *Exchange) Wake() { x.server.woken.Enter(x) }
+func (x *Exchange) Wake() { x.server.woken.EnterFor(x, x.server.gathering()) }
+
+// gathering returns how long a request waits in a lobby for others, as it would have for a poll.
+func (s *Server) gathering() time.Duration { return max(gatherDelay, s.ticker.Last()) }
 
 func (x *Exchange) afterQueue(err error) *api.Problem {
 	rest := x.next.take()
@@ -114,17 +117,18 @@ func sendOverloaded(x *Exchange) *api.Problem {
 	return nil
 }
 
-// serveLobby starts batches in which the requests from a lobby take their next step.
+// serveLobby starts batches in which the requests from a lobby take their next step. Their rounds go with the tick's message.
+// With a message each, a node that holds work back would give the leader more to do than one that does not.
 func (s *Server) serveLobby(waiting []*Exchange) {
-	s.serveTogether(waiting, true, (*batch).start)
+	s.serveTogether(waiting, (*batch).start)
 }
 
 // serveTogether starts batches for requests that are in none, and gives the last to a function.
-func (s *Server) serveTogether(waiting []*Exchange, urgent bool, serveLast func(*batch)) {
+func (s *Server) serveTogether(waiting []*Exchange, serveLast func(*batch)) {
 	slices.SortFunc(waiting, func(x, y *Exchange) int { return x.budget.deadline().Compare(y.budget.deadline()) })
 	for {
 		b := s.batches.Get().(*batch)
-		b.polled = urgent
+		b.polled = false
 		latest := waiting[0].budget.deadline().Add(maxDeadlineSpread)
 		for n := 0; n < maxBatch && len(waiting) > 0 && waiting[0].budget.deadline().Before(latest); n++ {
 			b.in[returning].push(waiting[0])

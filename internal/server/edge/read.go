@@ -54,7 +54,7 @@ func awaitsGuess(x *Exchange) bool {
 	if !x.fetch.reading.LacksGuess() {
 		return false
 	}
-	s, tick := x.server, max(gatherDelay, x.server.ticker.Last())
+	s, tick := x.server, x.server.gathering()
 	x.next.await(sleeping, joinRound)
 	x.next.asleep = func() { x.fetch.reading.WhenGuessed(func() { s.guessed.EnterFor(x, tick) }) }
 	return true

@@ -149,7 +149,7 @@ func New(cfg Config) *Server {
 	s.batches.New = s.newBatch
 	s.sleepers.server, s.resumed.server = s, s
 	s.woken = schedule.Lobby[*Exchange]{Delay: gatherDelay, Open: s.serveLobby}
-	s.guessed = schedule.Lobby[*Exchange]{Open: func(waiting []*Exchange) { s.serveTogether(waiting, false, (*batch).start) }}
+	s.guessed = schedule.Lobby[*Exchange]{Open: s.serveLobby}
 	s.refused = schedule.Lobby[*Exchange]{Delay: admission.RefusalDelay, Open: s.serveLobby}
 	s.dismissed = schedule.Lobby[*Exchange]{Delay: dismissalDelay, Open: s.serveLobby}
 	s.ticker.Idle, s.ticker.Spare = cores.Idle, cores.Spare
