@@ -149,3 +149,25 @@ func TestLinksThatTurnSlowAreNotTakenForOverloadForLong(t *testing.T) {
 		})
 	}
 }
+
+// A leader whose host steals its time is slow by fits, however little it is given. Its quick moments are not the usual time.
+func TestALeaderThatIsSlowByFitsDoesNotShutTheGates(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := largeFleet
+		f.link, f.shards = 10*time.Millisecond, 10*f.shards
+		w := newWorld(f)
+		w.run(usualLoad, 3*time.Second)
+		w.link = 200 * time.Millisecond
+		w.run(usualLoad, time.Second)
+		var done, seconds float64
+		for i := range 60 {
+			w.link = []time.Duration{20, 20, 180, 180, 180}[i%5] * time.Millisecond
+			if p := w.run(usualLoad, 300*time.Millisecond); i >= 30 {
+				done, seconds = done+p.share()*p.seconds, seconds+p.seconds
+			}
+		}
+		if t.Logf("%.0f%% of capacity", 100*done/seconds); done/seconds < 0.95*usualLoad {
+			t.Error("the load is not carried")
+		}
+	})
+}

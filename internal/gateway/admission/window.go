@@ -122,7 +122,7 @@ func (w *window) endSample(waiters bool) sample {
 	work := float64(max(1, done-w.doneBefore))
 	timed := float64(spent-w.spentBefore) / work * time.Microsecond.Seconds()
 	s := sample{
-		began: w.began, held: float64(w.held / w.looks), rate: work / time.Since(w.began).Seconds(),
+		began: w.began, held: float64(w.held / w.looks), timed: timed, rate: work / time.Since(w.began).Seconds(),
 		quicker: min(timed, w.timed), slower: max(timed, w.timed), waiters: waiters, outage: timed > w.longest,
 	}
 	w.began, w.doneBefore, w.spentBefore, w.held, w.looks, w.timed = time.Now(), done, spent, 0, 0, timed
