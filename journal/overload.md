@@ -71,6 +71,8 @@ In the first ten seconds of each flood the ration made only 6,100 to 8,000, whil
 On the old roll call, with one core and 12,000 offered, release 9's window made 2,113. A ration that began only at 0.4 s made 3,302: most nodes stayed just under that, and starved the rest. Hence the 0.1 s. A fixed window of 512 KiB made 5,423.
 
 ## What is left
+[A later entry](ration.md) has the ration on and off on real nodes, and what was then mended.
+
 - Five times the load, and the waits after it has fallen, were not measured on a large cluster. In the model, new tasks' reads had a p99 of about 1.2 s ten seconds after the load fell, while 18,000 agents were still behind.
 - Rejections stay some 5 to 7 points above those with no queue.
 - Where the nodes' smallest windows together fill the bottleneck, as with 24 nodes for 3,000 attempts a second, the model still rejected 30%, with a late form of the ration.

@@ -1,6 +1,6 @@
 # KB24
 
-Status: narrowed, still open.
+Status: fixed, as far as it was ever reproduced.
 
 **Found by** the project's own benchmarks, and by an independent check, by a model. These are three events that were never fully explained.
 
@@ -11,7 +11,7 @@ It hangs with the fix taken out. The poller also has a pulse now, so any other l
 **A node that stopped answering: probably fixed.** It fits [the deadlock](../leader.md) that `96ef93a` removed, which that build had, but no dump of its goroutines was taken.
 `TestBatchesMayBeAnnouncedWhileACommitLooksForAHangUp` in `internal/node` shows that deadlock.
 
-**A leader deposed with no fault, once, on 60 servers: open.** The cause was not recorded. [Two candidates](../leader.md#elections-under-load) were removed without being reproduced.
+**A leader deposed with no fault, once, on 60 servers: never seen again.** The cause was not recorded. [Two candidates](../leader.md#elections-under-load) were removed without being reproduced.
 A third way for load to cause an election has since been found and fixed (wait-unadmitted), but nothing suggests that the run used `?wait`. A leader that gets no CPU for 300 ms is replaced by design,
 and that leader's machine was full. The election cost time, and no answer was wrong.
 
@@ -23,7 +23,11 @@ and that leader's machine was full. The election cost time, and no answer was wr
 One did follow a fault. 20 s after a member had lost power, a busy gateway took its vote, and the leader stepped down 0.28 s later. For that moment there were four voters, one of them dead, so every entry needed the newcomer, whose machine was full.
 That is the likely cause. Accepts stopped for 160 ms.
 
-**Test.** `TestAGatewayThatStallsAsItStandsInForAMemberDeposesNoLeader` in `internal/node` shows that in simulated time, and is marked as expected to fail.
-The four voters last for 50 ms there. If the newcomer stalls for a second just then, the leader steps down, though it and the other old member are sound. The same stall 5 s later causes no election.
+**Fix.** Once the newcomer has caught up, the leader first removes the silent voter, as it would excuse one, and then gives the newcomer its vote. The two sound members are a majority at every step.
+
+**Cost.** For about a tenth of a second the voters are a pair. If one of them fails just then, the lost member's return no longer helps.
+
+**Test.** `TestAGatewayThatStallsAsItStandsInForAMemberDeposesNoLeader` in `internal/node` stalled the newcomer for a second as the voters became four, and was marked as expected to fail.
+They never do now, so it stalls the newcomer at each of the five changes in turn.
 
 The election with no fault has no test, since it has never been reproduced. Every row of `bench/overload`, and the soak, fail on an election.
