@@ -55,3 +55,5 @@ Against its own run at 11,000, the new build kept 69%, 101% and 116% at twice th
 - At the start of a flood a quarter to a third of attempts are rejected, since all that began at once go stale at the gate.
 - The waits of a new task after the load has fallen have still been shown only in the model.
 - When links turn slow at once, the model makes 16% of its capacity for five seconds.
+- Three nodes that share one core make 75% of their capacity at twice the load; see [the bug](bugs/overload-outlasts-burst.md).
+- Pausing the leader of three, at 3,000 attempts a second, stopped accepts for 180, 170 and 130 ms. Those runs say nothing of the other agents' p99s, since the paused node's agents moved and brought their delay along.

@@ -11,3 +11,6 @@ Status: fixed.
 **Fix.** Attempts that have begun go first, and new ones wait. [The journal](../admitting-attempts.md) has the design and its figures.
 
 **Tests.** `TestFiveTimesTheLoadIsCarriedAndLeftBehind` and `TestAnOutageIsLeftBehind` in `internal/gateway/admission`.
+
+**On real processes, with [the mended ration](../ration.md),** the script passed twice in two runs. In one the flooded nodes made 75% of their capacity, and the backlog took 50 s to clear.
+**Its variant with an outage still failed, in one run:** after a minute 11,333 agents were behind, and the nodes made 59% of the capacity that had been measured at the start. That was not traced.
