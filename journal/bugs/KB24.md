@@ -1,6 +1,6 @@
 # KB24
 
-Status: fixed, as far as it was ever reproduced.
+Status: narrowed, still open.
 
 **Found by** the project's own benchmarks, and by an independent check, by a model. These are three events that were never fully explained.
 
@@ -11,7 +11,7 @@ It hangs with the fix taken out. The poller also has a pulse now, so any other l
 **A node that stopped answering: probably fixed.** It fits [the deadlock](../leader.md) that `96ef93a` removed, which that build had, but no dump of its goroutines was taken.
 `TestBatchesMayBeAnnouncedWhileACommitLooksForAHangUp` in `internal/node` shows that deadlock.
 
-**A leader deposed with no fault, once, on 60 servers: never seen again.** The cause was not recorded. [Two candidates](../leader.md#elections-under-load) were removed without being reproduced.
+**A leader deposed with no fault, once, on 60 servers: open.** The cause was not recorded. [Two candidates](../leader.md#elections-under-load) were removed without being reproduced.
 A third way for load to cause an election has since been found and fixed (wait-unadmitted), but nothing suggests that the run used `?wait`. A leader that gets no CPU for 300 ms is replaced by design,
 and that leader's machine was full. The election cost time, and no answer was wrong.
 
@@ -31,3 +31,4 @@ That is the likely cause. Accepts stopped for 160 ms.
 They never do now, so it stalls the newcomer at each of the five changes in turn.
 
 The election with no fault has no test, since it has never been reproduced. Every row of `bench/overload`, and the soak, fail on an election.
+Twelve nodes whose members shared two starved cores did hold one at twice their capacity, with [the ration](../ration.md) switched off. They held none in the runs with it.

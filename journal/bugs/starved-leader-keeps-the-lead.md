@@ -1,6 +1,6 @@
 # starved-leader-keeps-the-lead
 
-Status: fixed, where the kernel counts stolen time.
+Status: fixed.
 
 **Found by** [the runs on sixty servers](../sixty-servers.md#what-stands-in-the-way), by a model.
 
