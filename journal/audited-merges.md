@@ -76,11 +76,12 @@ Three of 66 earlier cases by plain GET and PUT are now rejected. Two rewrite eve
 
 ## The plain team on quiet cores
 
-Three alternating runs of seven of the team's minutes, release 9 against `03d648bc`, in tasks a minute. No run had an unsound accept or a lost update.
+Three alternating runs of six or seven of the team's minutes, in tasks a minute. No run had an unsound accept or a lost update.
 
-| after a 409 its agents | release 9 | with the audit |
+| the team | release 9 | with the audit |
 |---|---|---|
-| fetch what it names | 99.1, 98.7, 98.6 | 105.1, 99.0, 97.9 |
-| echo its receipt | 106.7, 110.9, 110.9 | 109.4, 108.9, 112.6 |
+| 4,000 specs, at `a593b36d` | 150.7, 151.3, 150.3 | 145.5, 149.3, 149.7 |
+| 400 specs, at `03d648bc` | 99.1, 98.7, 98.6 | 105.1, 99.0, 97.9 |
+| the same, and agents echo their receipts | 106.7, 110.9, 110.9 | 109.4, 108.9, 112.6 |
 
-The two builds are alike. But the budget was named by 107 to 138 rejections, against 63 to 73, and 49 to 62 plans were written only in part, against 1 to 4. These runs did not repeat the 148 that release 9 has made; their settings may differ.
+The rates are alike. But twice or three times as many rejections named the budget, and 49 to 71 plans were written only in part, against 1 to 10.
