@@ -2,6 +2,8 @@ package node
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,6 +49,13 @@ func (n *Node) Survey(ctx context.Context, address string, question []byte) ([]b
 	var answer opaque
 	err := n.endpoint.Call(ctx, surveyTimeout, address, rpc.Survey, (*opaque)(&question), &answer)
 	return answer, err
+}
+
+// Hears returns a node and those that it has just heard, in time for a survey. Nodes report to members, which reply.
+func Hears(n *Node) []cluster.NodeID {
+	ctx, cancel := context.WithTimeout(context.Background(), surveyTimeout/2)
+	defer cancel()
+	return slices.AppendSeq([]cluster.NodeID{n.self.ID}, maps.Keys(n.peer.Heard(ctx)))
 }
 
 // OnRotation has the handler take the steps of rotations from now on.

@@ -20,7 +20,7 @@ It asks all nodes after the request has come, and counts none that is silent, st
 
 **Cost.** A new path. It needs no token, so a node asks its peers at most twice a second for it, and a caller may wait for half a second.
 
-**What is left.** Two operators who ask at once can both get 200. In a cluster of one or two nodes it never answers 200.
+**What is left.** Two operators who ask at once can both get 200. In a cluster of one or two nodes it never answers 200. For cut links, see [stopz-passes-the-only-link](stopz-passes-the-only-link.md).
 
 **A sibling.** Nodes gave the reason `partitions_down` only once the log was over its budget. Until then `/v1/cluster`, `cluster status --json` and `readgate_unwell` lacked it, and the shipped alert on that was silent. It now shows once the leader has missed the replicas.
 

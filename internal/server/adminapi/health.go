@@ -22,7 +22,7 @@ func (s *Router) Ready(x *edge.Exchange) *api.Problem { return s.freeOf(x, node.
 // Stoppable answers 200 if the cluster can do without the node. Ready cannot say that: scripts wait for it after a start, also in an outage.
 func (s *Router) Stoppable(x *edge.Exchange) *api.Problem {
 	if s.Needed != nil && s.Needed() {
-		return api.Problemf(readgate.Unavailable, "Without this node the sequencer or some partitions would have no majority: first start the nodes that are down, and let them catch up.")
+		return api.Problemf(readgate.Unavailable, "Without this node the sequencer or some partitions might have no majority: first start the nodes that are down, mend any cut links, and let all catch up.")
 	}
 	return s.Alive(x)
 }

@@ -129,6 +129,28 @@ func TestANodeSaysWhetherItMayBeTakenDown(t *testing.T) {
 	})
 }
 
+func TestTheOnlyMemberThatReachesTheOthersMayNotBeTakenDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := nodetest.Start(t, nodetest.Options{Nodes: 3})
+		var probes []func(string) answer
+		for _, n := range c.Nodes {
+			probes = append(probes, probesOf(t, n))
+		}
+		c.Net.Cut(nodetest.Address(1), nodetest.Address(2))
+		c.Net.Cut(nodetest.Address(2), nodetest.Address(1))
+		time.Sleep(10 * time.Second)
+		probes[0]("/stopz").want(503, readgate.Unavailable)
+		for _, n := range monitor.Survey(t.Context(), c.Nodes[0], 0, monitor.Filter{}).Nodes {
+			equal(t, fmt.Sprint("the need for node ", n.ID), n.Needed, n.ID == 0)
+		}
+		c.Net.Heal()
+		time.Sleep(5 * time.Second)
+		probes[0]("/stopz").ok()
+		c.Stop(0)
+		c.Script().Run("ann put plan 1 => accepted v1")
+	})
+}
+
 func TestNodesSayThatAPartitionNeedsThemAndThenThatItIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := nodetest.Start(t, nodetest.Options{Nodes: 7})
@@ -142,6 +164,16 @@ func TestNodesSayThatAPartitionNeedsThemAndThenThatItIsDown(t *testing.T) {
 			return m.Node(p.Replicas[0]).MemberID == 0 && m.Node(p.Replicas[1]).MemberID == 0
 		})
 		set := m.Partitions[i].Replicas
+		for _, n := range m.Nodes { // so that it answers its fellow, but gets no log
+			if n.MemberID != 0 {
+				c.Net.Cut(n.Address, nodetest.Address(int(set[0])))
+			}
+		}
+		time.Sleep(2 * timing.SilentAfter)
+		probes[set[1]]("/stopz").want(503, readgate.Unavailable)
+		c.Net.Heal()
+		time.Sleep(5 * time.Second)
+		probes[set[1]]("/stopz").ok()
 		c.Crash(int(set[0]))
 		probes[set[1]]("/stopz").want(503, readgate.Unavailable)
 		c.Crash(int(set[1]))

@@ -38,6 +38,8 @@ type report struct {
 	Usage   node.Usage   `json:"usage"`
 	Reasons node.Reasons `json:"reasons"`
 	Lacking []int        `json:"lacking"` // partitions
+	// Hears has the node itself, and those that it has just heard. It is nil before version 10.
+	Hears []cluster.NodeID `json:"hears,omitempty"`
 	// Seconds is newest first, and the first ended AgeMillis ago. They are matched with other nodes'
 	// by age and not by the time of day, so a wrong clock shifts them by half a second at most.
 	Seconds   []sample  `json:"seconds"`
@@ -81,6 +83,9 @@ func (m *Monitor) answer(encoded []byte) ([]byte, error) {
 	troubles := m.troubles.list(q.Filter)
 	status := m.node.Status()
 	r := report{Started: m.started, Usage: status.Usage, Reasons: status.Reasons, Lacking: m.node.Lacking(), Troubles: mostPressing(troubles), TroubleCount: len(troubles)}
+	if m.node.Gateway().Directory.Version() >= 10 {
+		r.Hears = node.Hears(m.node)
+	}
 	r.Rejections, r.Since, r.Abridged = m.rejections.find(q.Filter)
 	if q.Filter == (Filter{}) {
 		r.Waste, r.Refusals = m.waste.Recent(), m.refusals.list()

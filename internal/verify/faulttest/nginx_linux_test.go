@@ -236,6 +236,33 @@ func TestNginxLeavesOutANodeThatCannotServe(t *testing.T) {
 	}
 }
 
+func TestNginxChecksANodeWhoseAgentsAskForAMountedHost(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy", "--mount=wiki.internal=wiki/")
+	target, err := url.Parse(c.nodes[0].URL)
+	must(t, err)
+	var checks, misses atomic.Int32
+	relay := httputil.NewSingleHostReverseProxy(target)
+	relay.ModifyResponse = func(r *http.Response) error {
+		if r.Request.URL.Path == "/routez" {
+			if checks.Add(1); r.StatusCode != http.StatusOK && r.StatusCode != http.StatusServiceUnavailable {
+				misses.Add(1)
+			}
+		}
+		return nil
+	}
+	node := httptest.NewServer(relay)
+	defer node.Close()
+	p := c.startNginx(node.URL)
+	c.await("nginx has checked the node", func() bool {
+		conn := p.send("GET /s/ann/v1/shards HTTP/1.1\r\nHost: wiki.internal\r\nConnection: close\r\n\r\n")
+		_, err := io.Copy(io.Discard, conn)
+		return err == nil && checks.Load() >= 10
+	})
+	if misses.Load() > 0 {
+		t.Errorf("%d checks did not get the node's health", misses.Load())
+	}
+}
+
 // While the cluster cannot serve, operators still need its nodes, and agents their explanations.
 func TestNginxPassesRequestsOnWhateverComesOfItsChecks(t *testing.T) {
 	c := clusterFor(t, nginx, "--behind-http-proxy")
