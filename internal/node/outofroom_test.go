@@ -71,17 +71,19 @@ func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) 
 		free.Store(roomForReads)
 		time.Sleep(10 * time.Second)
 		const commits, gap = 500, 10 * time.Millisecond
-		frames := func(meanwhile func()) (n int) {
+		frames := func(meanwhile func()) (n, submissions int) {
 			for kind, sent := range s.measure(meanwhile) {
 				if kind != rpc.Submission && kind != rpc.Verdicts { // barriers that leave at one instant share these as the scheduler has it
 					n += sent.frames
+				} else {
+					submissions += sent.frames
 				}
 			}
-			return n
+			return n, submissions
 		}
-		idle := frames(func() { time.Sleep(commits * gap) })
+		idle, idleSubmissions := frames(func() { time.Sleep(commits * gap) })
 		var arrivals []*gateway.Arrival
-		busy := frames(func() {
+		busy, submissions := frames(func() {
 			for i := range commits {
 				arrivals = append(arrivals, g.Arrive(time.Now())) // as for a body that follows its head
 				s.on(follower, fmt.Sprintf("bob put a two key=%d => unavailable", i))
@@ -94,6 +96,9 @@ func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) 
 		// The two other nodes are told of a refused commit, and the leader of its flag. A round of the log takes at least four frames more.
 		if each := float64(busy-idle) / commits; each > 6 {
 			s.t.Errorf("a refused commit took %.1f frames", each)
+		}
+		if each := float64(submissions-idleSubmissions) / commits; each > 2.5 { // a barrier that shares nothing takes two
+			s.t.Errorf("a refused commit took %.1f frames of submissions and verdicts", each)
 		}
 		if reasons := s.Nodes[follower].Reasons(); !reasons.Has(node.OutOfRoom) {
 			s.t.Errorf("the reasons are: %v", reasons)

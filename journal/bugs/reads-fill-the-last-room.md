@@ -20,6 +20,6 @@ And every store took a write that found no room for a failed disk.
 **Tests.** In `internal/node`: `TestReadsTakeNoMoreRoomOnDisksThatAreAboutToFill`, `TestNodesRunAndStartOnDisksThatAnotherProgramHasFilled` and `TestALeaderWhoseDiskStaysFullWaitsAndHandsOver`.
 The first was the marked test. It now has three nodes, and allows no growth at all. Three older tests that expect reads while commits are refused have 200 MiB free, where they had 1 MiB.
 
-`TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals` failed by chance, also before this fix: 1 run in 30. It allowed 7 frames for a refusal, of which the barriers' submissions took 0.4 to 1.7, as the scheduler had it. It now leaves those out, and allows 6 where there are about 5.5.
+`TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals` failed by chance, also before this fix: 1 run in 30. It allowed 7 frames for a refusal, of which the barriers' submissions took 0.4 to 1.7, as the scheduler had it. It now allows 6 other frames, where there are about 5.5. The submissions have a limit of their own, 2.5, since a barrier that shares nothing takes two.
 
 `TestAFullDisk` in `internal/verify/faulttest` waited for the node to exit, and started it again. It now fails if the node exits, and has it recover by itself.

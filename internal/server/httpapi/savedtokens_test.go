@@ -46,7 +46,7 @@ func TestANodeWithoutTheTableAsksItsPeersWhetherATokenHasEnded(t *testing.T) {
 		start := func(g api.Gateway, first, file string) *pipedNode {
 			server := httpapi.New(httpapi.Config{Gateway: g, Tokens: edge.TokensRequired, AdminToken: first, TokensFile: filepath.Join(dir, file), Status: func() any { return 0 }})
 			operator.Mount(server.Admin, c.Nodes[1])
-			server.Admin.ShareTokens(neverConfirmed{c.TokenPeers(1)}, nil)
+			server.Admin.ShareTokens(neverConfirmed{c.TokenPeers(1)}, c.Nodes[1].Gateway().Directory.Version)
 			return &pipedNode{server, t, listenOnPipes(t, server)}
 		}
 		informed := pipeNode(t, c.Nodes[0], 0)
