@@ -16,6 +16,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"readgate/internal/verify/knownbug"
 )
 
 // These tests run packaging/proxies/nginx.conf, with only its addresses changed. Debian keeps nginx off a user's PATH.
@@ -283,4 +285,25 @@ func TestNginxPassesRequestsOnWhateverComesOfItsChecks(t *testing.T) {
 			}
 		}
 	}
+}
+
+// A node may take nearly all of the 4 s, so a request has no time to wait for a check.
+func TestNginxHoldsNoRequestForACheck(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy")
+	var requests, checks, held atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/routez" {
+			requests.Add(1)
+			return
+		}
+		before := requests.Load()
+		if time.Sleep(300 * time.Millisecond); requests.Load() == before {
+			held.Add(1)
+		}
+		checks.Add(1)
+	}))
+	defer node.Close()
+	p := c.startNginx(node.URL)
+	c.await("nginx has checked the node", func() bool { p.ask("GET", "/healthz", ""); return checks.Load() >= 4 })
+	knownbug.Open(t, "nginx-check-outlasts-deadline", held.Load() == 0, "no request came during %d checks", held.Load())
 }
