@@ -41,3 +41,5 @@ The node has the same bytes, the same count of packets and the same stamp. In th
 `TestAResetAtAPausedNodeEndsEarlierReads` in `internal/verify/faulttest` is marked as expected to fail.
 
 **Seed 401754 at `9f6e412f`** looks like one more case, and is not fixed. A reset took 2.4 s, and was dated from 0.75 s before it was sent. The session's own edit of a part fell in that time. The next commit was rejected for another part, which had been read before that time, but which the edit had moved on. The checker allows only for reads that were made in it.
+
+**A slow link to the operator** is a further case, which [an independent test](../bounds-retested.md) found. A command's stamp is early by the time that it took to come back. At 0.8 s each way, `session reset` left a read from 0.2 s before it began, 3 times of 3. Release 9 ended it.

@@ -16,11 +16,12 @@ func CheckKeepsMost(base, sent *Text) error {
 		return nil
 	}
 	had, has := base.countEntries(), sent.countEntries()
-	if anyTooLarge(base, sent) {
+	uncounted := anyTooLarge(base, sent) // so a few lines may be most of its entries
+	if uncounted {
 		had, has = base.items, sent.items
 	}
 	isBlank := len(bytes.TrimSpace(sent.content)) == 0
-	if lost := had - has; lost <= base.Drops || !isBlank && (lost < minLost || lost <= has) {
+	if lost := had - has; lost <= base.Drops || !isBlank && (lost < minLost || lost <= has && !uncounted) {
 		return nil
 	}
 	if !isBlank && base.Kind != Log && sharesNothing(base, sent) {

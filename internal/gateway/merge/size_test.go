@@ -64,3 +64,14 @@ func TestFewTextsOfShortLinesAreKept(t *testing.T) {
 		t.Errorf("it keeps %d", n)
 	}
 }
+
+func TestALongEntryHidesNoOmissionPastTheLimits(t *testing.T) {
+	d, long := Declare(cluster.Declaration{Kind: "sections"}), "# Long\n"+strings.Repeat("a\n", maxItems)
+	base := d.Parse([]byte(long + strings.Repeat("# Short\nb\n", 20)))
+	if CheckKeepsMost(base, d.Parse([]byte(long+"(rest unchanged)\n"))) == nil {
+		t.Error("it may lose all but one of its sections")
+	}
+	if err := CheckKeepsMost(base, d.Parse([]byte(long+strings.Repeat("# Short\nc\n", 19)))); err != nil {
+		t.Errorf("a usual edit got %v", err)
+	}
+}

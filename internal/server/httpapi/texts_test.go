@@ -14,6 +14,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/verify/knownbug"
 )
 
 const (
@@ -138,6 +139,17 @@ func TestAPutThatLeavesOutMostOfAnUnmovedShardNeedsAnotherFetch(t *testing.T) {
 		}
 		s.do("PUT", bobsShards+shard, c.sent).ok()
 	}
+}
+
+func TestATrimOfABusyShardPassesAfterAnotherFetch(t *testing.T) {
+	s := serveWith(t, cluster.Choices{cluster.Merge: "log=log"})
+	s.do("PUT", "/s/ann/v1/shards/log", "a\nb\nc\nd\ne\nf\n").ok()
+	s.do("GET", bobsShards+"log", "").ok()
+	s.do("PUT", bobsShards+"log", "f\n").want(409, api.UnreadTarget)
+	s.do("PUT", "/s/ann/v1/shards/log", "a\nb\nc\nd\ne\nf\ng\n").ok()
+	s.do("GET", bobsShards+"log", "").ok()
+	status := s.do("PUT", bobsShards+"log", "f\ng\n").status
+	knownbug.Open(t, "trim-of-busy-shard-never-passes", status == 200, "the second attempt got %d", status)
 }
 
 func TestAMergedUploadGetsATagThatNamesNoVersion(t *testing.T) {
