@@ -62,6 +62,37 @@ func TestCommitsAreRefusedBeforeTheDisksThatAreNeededFill(t *testing.T) {
 	})
 }
 
+func TestALowDiskBehindABadLinkStopsNoOtherNode(t *testing.T) {
+	for name, cut := range map[string]func(s *stage, leader, a, b int) (low int){
+		"a follower is cut off":    func(s *stage, _, a, _ int) int { s.isolate(a); return a },
+		"the leader is cut off":    func(s *stage, leader, _, _ int) int { s.isolate(leader); return leader },
+		"only the followers' link": func(s *stage, _, a, b int) int { s.cutFrom(a, b); return a },
+	} {
+		t.Run(name, func(t *testing.T) {
+			free := roomyDisks()
+			play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, &free[cfg.ID]} }}, func(s *stage) {
+				s.Run("ann put a one => accepted v1")
+				leader, a, b := s.roles()
+				low := cut(s, leader, a, b)
+				free[low].Store(1 << 20)
+				time.Sleep(3 * time.Second)
+				for round := range 8 {
+					if round == 3 {
+						s.Net.Heal()
+					}
+					time.Sleep(700 * time.Millisecond)
+					for _, id := range []int{(low + 1) % 3, (low + 2) % 3} {
+						s.on(id, "bob get a => v1 one")
+						if answer := s.Do(fmt.Sprintf("node=%d task%d-%d put note%[2]d-%[3]d x", id, round, id)); !strings.HasPrefix(answer, "accepted") {
+							s.t.Fatalf("in round %d a commit at node %d gave %s", round, id, answer)
+						}
+					}
+				}
+			})
+		})
+	}
+}
+
 func TestAClusterThatIsOutOfRoomSaysSoAndWritesNothingForRefusals(t *testing.T) {
 	free := &roomyDisks()[0]
 	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, free} }}, func(s *stage) {

@@ -27,7 +27,8 @@ const (
 	tightLookEvery = 100 * time.Millisecond
 )
 
-// A plea comes from a node that is out of room. Needed is set if the members, or some partition, have no majority without it.
+// A plea comes from a node that is out of room. Needed is set if the members, or some partition, have no majority without it,
+// as far as it can tell: it may only be cut off from nodes that have room.
 type plea struct {
 	From   cluster.NodeID
 	Needed bool
@@ -51,6 +52,8 @@ type Shortage struct {
 	since cluster.Version
 	lacks func(vfs.DiskUsage) bool
 	plea  atomic.Pointer[plea] // the last that was heard from a node that is needed
+
+	lastPleas sync.Map // for each node, the time.Time of its last plea
 }
 
 func (s *Shortage) init(node *Config, kind rpc.Kind, since cluster.Version, lacks func(vfs.DiskUsage) bool) {
@@ -72,11 +75,29 @@ func (s *Shortage) look() (tight, lacks bool) {
 }
 
 func (s *Shortage) hear(_ context.Context, p *plea) (*pleaAnswer, error) {
-	if p.Needed {
+	_, lacks := s.look()
+	if s.lastPleas.Store(p.From, time.Now()); p.Needed && s.agrees(p.From, lacks) {
 		s.plea.Store(&plea{From: p.From, heard: time.Now()})
 	}
-	_, lacks := s.look()
 	return &pleaAnswer{HasRoom: !lacks}, nil
+}
+
+// agrees reports whether this node too finds another needed. It takes those to have room that the leader hears, and that have not pleaded lately.
+func (s *Shortage) agrees(needed cluster.NodeID, lacks bool) bool {
+	m, silent := s.node.Directory.Map(), s.node.Peer.Silent()
+	if m == nil {
+		return true
+	}
+	var roomy []cluster.NodeID
+	for i := range m.Nodes {
+		id := m.Nodes[i].ID
+		last, _ := s.lastPleas.Load(id)
+		at, pleaded := last.(time.Time)
+		if short := pleaded && time.Since(at) < pleaLasts || lacks && id == s.node.Self.ID; !short && !slices.Contains(silent, id) {
+			roomy = append(roomy, id)
+		}
+	}
+	return isNeeded(m, needed, roomy)
 }
 
 // plead tells all nodes whenever this one is out of room, until ctx ends. Each round's answers decide the next plea.
