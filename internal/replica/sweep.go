@@ -11,6 +11,7 @@ import (
 	"readgate/internal/replica/route"
 	"readgate/internal/replica/staging"
 	"readgate/internal/storage/blob"
+	"readgate/internal/storage/room"
 )
 
 // sweep deletes the blobs that no commit has named and none still can, and
@@ -90,6 +91,12 @@ func (s *Store) noteDisk() {
 		s.stager.NoteDisk(disk)
 		s.freeBytes.Store(int64(disk.AvailBytes))
 		s.blobs.NoteFreeBytes(int64(disk.AvailBytes))
+		for files := s.Env.FS; files != nil && staging.Tight(disk); files = files.Unwrap() {
+			if reserved, ok := files.(*room.FS); ok {
+				s.blobs.NoteReserve(reserved.ReserveLeft(disk))
+				break
+			}
+		}
 		s.blobs.NoteTight(staging.Tight(disk))
 	}
 }

@@ -70,9 +70,22 @@ func (s *Store) NoteFreeBytes(free int64) {
 func (s *Store) NoteTight(tight bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.tight = tight; tight {
+	if s.tight || tight {
 		s.compactable.Signal()
 	}
+	s.tight = tight
+}
+
+// NoteReserve tells the store how much its writes can take beyond the free bytes. That matters only on a tight disk.
+func (s *Store) NoteReserve(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.reserveBytes = bytes
+}
+
+// fits reports whether the copies of seg would leave some room. Once begun they cannot be put off, so the node would wait. It requires s.mu.
+func (s *Store) fits(seg *segment) bool {
+	return !s.tight || s.freeBytes+s.reserveBytes > seg.liveBytes+seg.liveBytes/4
 }
 
 // relieves reports whether the disk is tight, would gain by compacting seg, and has room for the copies meanwhile. It requires s.mu.
@@ -129,7 +142,7 @@ func (s *Store) awaitSparsest() (seg *segment, isSpare bool) {
 
 // worthCompacting requires s.mu. The garbage that makes a segment due may all be in faulty ones, so its own counts too.
 func (s *Store) worthCompacting(seg *segment) bool {
-	return s.relieves(seg) || s.hasRoomToWipe(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes)
+	return s.relieves(seg) || s.hasRoomToWipe(seg) || s.due(seg) && (seg.liveBytes == 0 || 2*seg.fileBytes > 3*seg.liveBytes && s.fits(seg))
 }
 
 // sparsest returns nil if no segment is worth compacting. It requires s.mu.

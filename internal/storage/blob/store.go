@@ -103,7 +103,8 @@ type Store struct {
 	// These are for NoteFreeBytes.
 	freeBytes, roomBytes, notedPutBytes int64
 	lastBusy                            time.Time
-	tight                               bool // see NoteTight
+	tight                               bool  // see NoteTight
+	reserveBytes                        int64 // see NoteReserve
 
 	err         error // why the store has stopped
 	writable    sync.Cond

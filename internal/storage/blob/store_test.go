@@ -394,6 +394,41 @@ func TestATightDiskGetsBackWhatWasDeleted(t *testing.T) {
 	})
 }
 
+func TestAFullDiskBeginsOnlyTheCompactionsThatFit(t *testing.T) {
+	for name, makeRoom := range map[string]func(*Store){
+		"a larger reserve": func(s *Store) { s.NoteReserve(200 << 10); s.NoteTight(true) },
+		"free space":       func(s *Store) { s.NoteFreeBytes(1 << 40); s.NoteTight(false) },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := open(t, vfs.NewMem(), 256<<10)
+			const blobs = 300
+			for n := range blobs {
+				check(t, s.Write(testID(n), make([]byte, 8000)))
+			}
+			s.NoteFreeBytes(0)
+			s.NoteReserve(50 << 10)
+			s.NoteTight(true)
+			time.Sleep(time.Minute)
+			sealedBytes := func() int64 {
+				s.mu.Lock()
+				defer s.mu.Unlock()
+				return s.sealedBytes
+			}
+			whole := sealedBytes()
+			for n := 0; n < blobs; n += 2 {
+				s.Delete(testID(n))
+			}
+			if time.Sleep(time.Minute); sealedBytes() != whole {
+				t.Errorf("with no room for a segment's copies, %d bytes became %d", whole, sealedBytes())
+			}
+			makeRoom(s)
+			if time.Sleep(time.Minute); sealedBytes() > whole*9/10 {
+				t.Errorf("with %s, %d bytes of %d are left", name, sealedBytes(), whole)
+			}
+		})
+	}
+}
+
 // Such a segment is the sparsest, but only for its padding.
 func TestATinySegmentDoesNotStopTheCompactionOfATightDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

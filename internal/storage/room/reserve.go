@@ -71,6 +71,12 @@ func (r *reserve) spend(spent int64) bool {
 	return false
 }
 
+// ReserveLeft returns the bytes that needed writes can still take once a disk is full.
+func (f *FS) ReserveLeft(disk vfs.DiskUsage) int64 {
+	names, _ := f.List(f.reserve.dir) // a new node has none
+	return int64(len(names)) * int64(reserveBytes(disk)/pieces)
+}
+
 // KeepReserve makes the reserve whole whenever there is room for that, until ctx ends.
 func (f *FS) KeepReserve(ctx context.Context) {
 	for {

@@ -57,6 +57,9 @@ func TestANeededWriteTakesTheReserveAndThenWaits(t *testing.T) {
 			r.t.Fatal(err)
 		}
 		r.wantReserve(wholeReserve - 2*pieceBytes)
+		if disk, _ := r.GetDiskUsage("/data"); r.ReserveLeft(disk) != wholeReserve-2*pieceBytes {
+			r.t.Errorf("it says that %d bytes of the reserve are left", r.ReserveLeft(disk))
+		}
 		written := make(chan error)
 		go func() {
 			_, err := f.WriteAt(text[1500:], 1500)
