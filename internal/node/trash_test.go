@@ -16,10 +16,12 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/gateway"
+	"readgate/internal/gateway/quota"
 	"readgate/internal/gateway/trashcan"
 	"readgate/internal/node"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/storage/trash"
+	"readgate/internal/verify/knownbug"
 )
 
 // force makes an operator's commit.
@@ -172,6 +174,26 @@ func TestASessionThatFillsTheTrashLeavesRoomForOthersDeletes(t *testing.T) {
 		s.must(s.force(0, trashcan.Purges(ids)...))
 		_ = writeAndDelete("team/looper", "first") // which has the trash counted again
 		s.must(writeAndDelete("team/looper", "second"))
+	})
+}
+
+func TestOneTightDiskRefusesNoDeletes(t *testing.T) {
+	free := roomyDisks()
+	free[0].Store(900 << 20)
+	play(t, nodetest.Options{Nodes: 3, Configure: func(cfg *node.Config) { cfg.FS = withRoom{cfg.FS, &free[cfg.ID]} }}, func(s *stage) {
+		s.Run("ann put a one => accepted v1\nann put b two => accepted v2")
+		deleteAt := func(id int, shard string) error {
+			g := s.Nodes[id].Gateway()
+			g.TrashShares.Counted(quota.TrashCount{"ann": 48 << 20}) // as after that much has been deleted
+			_, err := g.Commit(s.t.Context(), gateway.CommitRequest{Session: "ann", Writes: []readgate.Write{removal(shard, readgate.TrashUntilExpired)}})
+			return err
+		}
+		s.must(deleteAt(1, "a"))
+		err := deleteAt(0, "b")
+		if err != nil && !strings.Contains(err.Error(), "this session keeps") {
+			s.t.Fatal(err)
+		}
+		knownbug.Open(s.t, "one-tight-disk-refuses-deletes", err == nil, "the delete gave %v", err)
 	})
 }
 
