@@ -237,31 +237,11 @@ func (o *leaderState) reconfigure() bool {
 			return change(pb.ConfChangeAddLearnerNode, uint64(n.MemberID))
 		case progress.IsLearner && o.hosts.Running(n.MemberID) && !o.defersFourth(n.ID) && o.caughtUp(n.MemberID, progress.Match, status.GetCommit()):
 			if r, ok := o.reports[n.ID]; ok && r.Node.MemberID == n.MemberID && canSwap(r.Report, o.applied.voters()) {
-				if lost := o.lostVoterBefore(n.ID); lost != 0 {
-					return propose(resize(pb.ConfChangeRemoveNode, lost, len(o.applied.voters())))
-				}
 				return propose(promotion(r.Report, o.applied.voters()))
 			}
 		}
 	}
 	return false
-}
-
-// lostVoterBefore returns a silent voter that must go just before a node gets its first vote, or 0.
-// With both among the voters every majority would need the newcomer, and one stall of it would depose the leader.
-// To remove the voter first is as safe as to excuse it; see shouldExcuse.
-func (o *leaderState) lostVoterBefore(newcomer cluster.NodeID) cluster.MemberID {
-	voters := o.applied.voters()
-	if rejoin.MemberOf(newcomer, voters) != 0 || !o.mayExcuse() || o.aVoterStops() {
-		return 0
-	}
-	for _, voter := range voters {
-		n := o.current.Node(voter.Node())
-		if (n == nil || n.MemberID == 0) && voter != o.memberID && !placement.Live(o.healthOf(voter.Node())) && o.majorityRunsWithout(voter) {
-			return voter
-		}
-	}
-	return 0
 }
 
 // canSwap reports whether a node's new member ID can take the place of its old one. Between two voters it cannot if

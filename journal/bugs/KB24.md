@@ -23,12 +23,10 @@ and that leader's machine was full. The election cost time, and no answer was wr
 One did follow a fault. 20 s after a member had lost power, a busy gateway took its vote, and the leader stepped down 0.28 s later. For that moment there were four voters, one of them dead, so every entry needed the newcomer, whose machine was full.
 That is the likely cause. Accepts stopped for 160 ms.
 
-**Fix.** Once the newcomer has caught up, the leader first removes the silent voter, as it would excuse one, and then gives the newcomer its vote. The two sound members are a majority at every step.
+**A fix that was taken back** (`7c31de6e`). The leader first removed the silent voter, and then gave the newcomer its vote. That ended the election, but brought [a longer outage](removal-strands-majority.md).
 
-**Cost.** For about a tenth of a second the voters are a pair. If one of them fails just then, the lost member's return no longer helps.
-
-**Test.** `TestAGatewayThatStallsAsItStandsInForAMemberDeposesNoLeader` in `internal/node` stalled the newcomer for a second as the voters became four, and was marked as expected to fail.
-They never do now, so it stalls the newcomer at each of the five changes in turn.
+**Test.** `TestAGatewayThatStallsAsItStandsInForAMemberDeposesNoLeader` in `internal/node` shows that in simulated time, and is marked as expected to fail.
+The four voters last for 50 ms there. If the newcomer stalls for a second just then, the leader steps down, though it and the other old member are sound. The same stall 5 s later causes no election.
 
 The election with no fault has no test, since it has never been reproduced. Every row of `bench/overload`, and the soak, fail on an election.
 Twelve nodes whose members shared two starved cores did hold one at twice their capacity, with [the ration](../ration.md) switched off. They held none in the runs with it.

@@ -11,7 +11,7 @@ import (
 )
 
 // untested are the open bugs that have no test. Each one's file says why.
-var untested = []string{"KB24", "contradictions", "fleet-collapses"}
+var untested = []string{"contradictions", "fleet-collapses"}
 
 func TestEveryOpenBugAndNoOtherIsListedAndMarked(t *testing.T) {
 	root := os.DirFS("../../..")
