@@ -31,7 +31,7 @@ func (p *Peer) sendHeartbeats() {
 		m.report.Epoch = known.Epoch
 	}
 	p.Holdings(&m.report)
-	p.hunger.note(m.report.StolenPercent)
+	p.hunger.percent = m.report.StolenPercent
 
 	members := p.Log.Contacts()
 	if known != nil {

@@ -12,20 +12,8 @@ const (
 )
 
 // A hunger is what the node last reported of its host.
-type hunger struct {
-	percent int
-	since   time.Time // when it became starved; that is zero once it loses under half of starvedPercent
-}
+type hunger struct{ percent int }
 
-func (h *hunger) note(percent int) {
-	switch h.percent = percent; {
-	case percent < starvedPercent/2:
-		h.since = time.Time{}
-	case h.starved() && h.since.IsZero():
-		h.since = time.Now()
-	}
-}
+func (h hunger) starved() bool { return h.percent >= starvedPercent }
 
-func (h *hunger) starved() bool { return h.percent >= starvedPercent }
-
-func (h *hunger) exceeds(heirPercent int) bool { return h.starved() && h.percent > 2*heirPercent }
+func (h hunger) exceeds(heirPercent int) bool { return h.starved() && h.percent > 2*heirPercent }

@@ -50,8 +50,7 @@ var grounds = [groundCount]ground{
 		return slow && another && !o.board.Burdened() && o.unheard(heir) >= 0
 	}},
 	{"this node's host withholds its cores, and another member's does not", true, starvedFor, func(o *leaderState, heir *cluster.Report) bool {
-		another := !o.hasGivenWay() || o.beganApartFromLead(o.hunger.since)
-		return o.hunger.exceeds(heir.StolenPercent) && another && o.unheard(heir) >= 0
+		return o.hunger.exceeds(heir.StolenPercent) && !o.hasGivenWay() && o.unheard(heir) >= 0
 	}},
 	// A node that has just come back may reach one member a little before another, so this takes a lasting difference.
 	{"another member hears nodes that this one does not", true, timing.LiveWithin, func(o *leaderState, heir *cluster.Report) bool {

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,18 +61,22 @@ func TestTheLeadStaysIfNoHeirWouldDoMuchBetter(t *testing.T) {
 
 // A host that caps its guest steals only from one that is busy.
 func TestStarvationThatComesWithTheLeadDoesNotSendItRound(t *testing.T) {
-	playStolen(t, cluster.NewestVersion, func(s *stage, stolen *[3]atomic.Int64) {
-		before := s.Nodes[s.Leader()].Status().Term
-		for range 25 {
-			leader := s.Leader()
-			for i := range stolen {
-				stolen[i].Store(0)
-			}
-			stolen[leader].Store(60)
-			time.Sleep(time.Second)
-		}
-		if moves := s.Nodes[s.Leader()].Status().Term - before; moves == 0 || moves > 3 {
-			s.t.Errorf("the lead has moved %d times", moves)
-		}
-	})
+	for _, asFollower := range []int64{0, 20} {
+		t.Run(fmt.Sprint(asFollower), func(t *testing.T) {
+			playStolen(t, cluster.NewestVersion, func(s *stage, stolen *[3]atomic.Int64) {
+				before := s.Nodes[s.Leader()].Status().Term
+				for range 40 {
+					leader := s.Leader()
+					for i := range stolen {
+						stolen[i].Store(asFollower)
+					}
+					stolen[leader].Store(60)
+					time.Sleep(time.Second)
+				}
+				if moves := s.Nodes[s.Leader()].Status().Term - before; moves == 0 || moves > 3 {
+					s.t.Errorf("the lead has moved %d times", moves)
+				}
+			})
+		})
+	}
 }
