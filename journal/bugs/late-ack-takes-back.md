@@ -34,3 +34,7 @@ Showing the take-back only to roll calls, and logging it when the connection end
 The checker has been left as strict as it was, since a client's record does not show a lost acknowledgement.
 
 **Test.** `TestAnswerThatIsAcknowledgedLatePermitsAWrite` is marked as expected to fail.
+
+**Seed 23 at `3c96b044`** met this in a run with no faults, which is checked strictly. The simulation's network had held a merging agent's answer for 830 ms, and the node took it back after 500.
+The other agents that have such habits by chance have them only in runs with faults. Merging agents now lose packets only in those too, and still hang up and drop answers in any.
+A model that had not written the change agreed that the test was wrong. It noted that a needless rejection after a loss of 200 to 500 ms could now hide, and that seed 23 has become another run.

@@ -56,7 +56,7 @@ func (c client) send(r request) *exchange {
 		conn.AwaitInput()
 		c.giveUp(conn, x)
 		return x
-	case chance(c.flakiness / 2):
+	case chance(c.flakiness/2) && c.faults != nil: // a calm run is checked strictly
 		c.reach("answer held up by loss")
 		conn.LoseInput(spread(200*time.Millisecond, 2*time.Second))
 		conn.Deadline, x.mayBeTakenBack = time.Now().Add(spread(10*time.Millisecond, 3*time.Second)), true
