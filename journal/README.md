@@ -82,6 +82,8 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [epochs](epochs.md) | How can that store be bounded, when agents may come back at any time? |
 | | [long-rejections](long-rejections.md) | Where is a rejection that names thousands of shards kept? |
 | | [bodies](bodies.md) | Where does content live, and in what form? |
+| | [full-disks](full-disks.md) | What does a node do when its disk is full? |
+| | [ration](ration.md) | Does admission's ration pay for itself? |
 | | [disk](disk.md) | What does an accept cost in syncs and bytes, and should bodies go through the log? |
 | | [applying](applying.md) | What does applying the log cost, and should heads be one flat table? |
 | | [catching-up](catching-up.md) | Why did replicas fall behind on separate servers, with half their cores idle? |
@@ -169,7 +171,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [earlier-forms](earlier-forms.md) | Do the loosened tests pass in their earlier forms, and how often are the checker's excuses needed? |
 | | [checks-that-fail](checks-that-fail.md) | How does a test of an open bug stop depending on chance, and how are the checker's excuses counted? |
 | | [strictness](strictness.md) | Are the tests that were changed with the fixes as strict as they were? |
-| | [simulation](simulation.md), [simulated-connections](simulated-connections.md), [races](races.md), [register-on-processes](register-on-processes.md), [register-fixes-retested](register-fixes-retested.md), [clients-at-the-limits](clients-at-the-limits.md), [proxies-tokens-and-stopz](proxies-tokens-and-stopz.md), [full-disks-retested](full-disks-retested.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
+| | [simulation](simulation.md), [simulated-connections](simulated-connections.md), [races](races.md), [register-on-processes](register-on-processes.md), [register-fixes-retested](register-fixes-retested.md), [clients-at-the-limits](clients-at-the-limits.md), [proxies-tokens-and-stopz](proxies-tokens-and-stopz.md), [full-disks-retested](full-disks-retested.md), [bounds-retested](bounds-retested.md), [leaders-and-changed-tests](leaders-and-changed-tests.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
 
 ## Words that have changed
 
