@@ -123,8 +123,13 @@ func (r *ration) count(s sample) {
 // endRound takes the lull's time for the usual one. But if that may hold a queue, a longer aim would only lengthen the next.
 func (r *ration) endRound() {
 	if r.full.count > 0 && r.lulled.count > 0 {
-		if took := r.lulled.value(); took < r.usual || took > queuedBelow*r.full.value() {
+		took := r.lulled.value()
+		isLoadless := took > vainFactor*r.aim() && took > r.full.value()/nearFactor
+		if took < r.usual || took > queuedBelow*r.full.value() {
 			r.usual = took
+		}
+		if isLoadless { // the cuts were in vain, as in resize
+			r.size = r.goal()
 		}
 	}
 	r.full, r.lulled, r.lullBegan = mean{}, mean{}, false
