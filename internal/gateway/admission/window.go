@@ -73,7 +73,8 @@ func (w *window) finish(s stripe, cost int64, took time.Duration) bool {
 		return false
 	}
 	w.spent.parts[s].Add(cost * took.Microseconds())
-	return w.done.parts[s].Add(cost)%min(w.lookAfter, w.size.Load()) < cost
+	// While requests are late, so little may be done that the window would not be set for seconds.
+	return w.done.parts[s].Add(cost)%min(w.lookAfter, w.size.Load()) < cost || took > lateAfter
 }
 
 // look notes the work in progress, whether any requests wait, whether newcomers do, and whether attempts that have begun are piling up.
