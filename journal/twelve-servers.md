@@ -174,6 +174,8 @@ The returned leader had also been given 64 partitions, and kept them, though it 
 The history has 47 million reads and 5.0 million accepts, and no read-back. It shows no wrong accept and no other violation, but for 21 rejections that the checker calls groundless. All name a read of version 0.
 
 ## The answer after ten runs
+[A later entry](fleet-hour.md) has release 10's hour.
+
 **Twelve servers with eight cores carry the fleet's 8,000 attempts a second, if its agents start over ten minutes. They miss the waits, and have too little to spare for a wipe.**
 
 | limit | result |

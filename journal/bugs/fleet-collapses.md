@@ -12,5 +12,7 @@ The earlier triggers are mended: [a busy leader that was taken for a stopped one
 
 **Test.** [The loops that kept it collapsed](../coming-back.md) in the servers have tests, such as `TestAFleetComesBackAfterMostHaveGivenUp`, and `bench/compare --fleet --outage` times the return. The clients' storm of handshakes has none.
 
-**On one machine** it was [fleet-stays-collapsed](fleet-stays-collapsed.md), whose causes are mended. Twelve servers have not been tried since.
-Gateways that have too little CPU for the agents that move still end in the storm of handshakes; see [what stands in the way](../full-caches.md#what-stands-in-the-way).
+**On one machine** it was [fleet-stays-collapsed](fleet-stays-collapsed.md), whose causes are mended. Gateways that have too little CPU for the agents that move still end in the storm of handshakes; see [what stands in the way](../full-caches.md#what-stands-in-the-way).
+
+**Twelve servers have since run [for an hour](../fleet-hour.md#the-answer),** with the start of 300 s, a wipe and the leader's power cut, and did not collapse. Three things are left.
+Two of the swarm's machines fell into their own storms of dials, and did not come out. A leader whose host withholds its cores makes all gateways cut their windows, to a fifth of their rate. And no node was dead or stuttering, as two were in the ten runs.
