@@ -99,7 +99,7 @@ Gateways' memory was level at 12 GB from 1,200 to 1,800 s, and rose with the sec
 | 1,970 to 2,010 | **The leader lost 42% of its cores for 30 s, and kept the lead,** though the other members lost under 4%. Eight gateways cut their windows to under 2 MB, and made a fifth of their reads for 5 s. |
 | 2,100 to the end | **The second storm,** on another machine that lost 57%. We saw it 16 minutes late, and left it. The gateways went from 2.7 to 3.8 cores at most, and the six sound machines missed 56 of these 150 windows. In 31 of those a gateway or the leader lost a quarter of its cores. |
 
-The lead [should have moved](bugs/starved-leader-keeps-the-lead.md) within seconds. The leader logged no attempt, and we did not find out why.
+The leader logged no attempt to hand over. That build lacks [the fix for a starved leader](bugs/starved-leader-keeps-the-lead.md), and the last changes to the ration.
 
 **The wrong guess** was to leave the swarm as it is, since the second run had no storm. A pool is shared by 31,000 agents only because of the limit on files, and one slow dial closes all its idle connections. Agents with connections of their own would keep them.
 Whether the servers keep the waits without such a storm is thus shown for 14 minutes, and not for an hour.
@@ -156,5 +156,5 @@ The last node's slowest 1% spent 12 ms more on the link than the median node's. 
 
 ## What to try next
 1. Let a failed dial cost the swarm only that connection, bound its dials, and have another check that the swarm is as strict as before. Or use machines that allow each agent a connection.
-2. Find out why the starved leader stayed, and keep the ration from cutting below the rate that a gateway has just carried.
+2. Run it with the fix for a starved leader, and keep the ration from cutting below the rate that a gateway has just carried.
 3. Measure the clocks during a run. They drift apart by up to 190 ms in an hour.
