@@ -18,6 +18,7 @@ An operator who goes on runs another command, so we look for that.
 | `import` | with `--force`, the same. Also another import's note, which each unchanged file leaves for its folder | the shards' versions |
 | `cluster set` | any change of the settings or nodes, or a `cluster set` that changed nothing | the rules' version, and the map's `Affirmed` |
 | `cluster drain` | the same | the node's count of drains |
+| `token trust` | [a trust that is given or ended, or an epoch's retirement](bugs/slow-trust-undoes-revocation.md) | the table's version |
 | `trash purge`, `revert --session` | nothing. They leave what may have come after their date, and exit 1 | entries and versions |
 
 On three real nodes we ran seven commands at a paused node and at one that lagged by 350 ms, each with a later command elsewhere. Before, 10 of the 14 undid it. Now none does.
@@ -40,7 +41,7 @@ The first three are [an open bug](bugs/slow-command-undoes-later.md).
 
 - A command's last try on a busy shard names no version, nor does a program that sends none. A later command that lands during that one commit can be undone.
 - No commit has a condition on an import's note. An import that wrote nothing was undone when it came 3.6 s into another of 4.2 s, at a lagging node. At 1, 2 and 2.8 s it was not.
-- Commands on tokens and epochs, `cluster lead`, and the changes of the cluster that cannot be taken back are refused only if they were held up.
+- `token resume`, commands on epochs, `cluster lead`, and the changes of the cluster that cannot be taken back are refused only if they were held up.
 - Only the versions that the history has kept are looked at, up to 10,000.
 - Until `finalize`, a `cluster set` that changes nothing leaves no trace, and a drain does not say that it changes nothing.
 

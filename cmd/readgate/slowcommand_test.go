@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -74,20 +75,54 @@ func TestACommandWhoseChangeAProxyHasHeldUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
-func TestATrustThatAProxyHasHeldUndoesNoRevocation(t *testing.T) {
-	node := upAlone(t)
+// trustCommand starts an issuer, and returns a command that trusts it.
+func trustCommand(t *testing.T) []string {
 	public, _, err := ed25519.GenerateKey(nil)
 	must(t, err)
 	keys := &oidctest.Server{PublicKeys: []oidctest.PublicKey{{PublicKey: public, KeyID: "k", Algorithm: oidc.EdDSA}}}
 	issuer := httptest.NewServer(keys)
-	defer issuer.Close()
+	t.Cleanup(issuer.Close)
 	keys.SetIssuer(issuer.URL)
-	trust := strings.Fields("token trust planners --audience gate --claim sub=team:* --write plans/ --issuer " + issuer.URL)
-	proxy := holdingProxy(t, node, 1, func() {
-		id := strings.Fields(typeIn(t, "", "^Issued token", trust...))[2]
-		typeIn(t, "", "^Revoked", "token", "revoke", id)
-	})
-	typeIn(t, "", "", append(trust, "--url", proxy)...)
+	return slices.Clip(strings.Fields("token trust planners --audience gate --claim sub=team:* --write plans/ --issuer " + issuer.URL))
+}
+
+func issueAndRevoke(t *testing.T, command ...string) {
+	typeIn(t, "", "^Revoked", "token", "revoke", strings.Fields(typeIn(t, "", "^Issued token", command...))[2])
+}
+
+func TestATrustThatAProxyHasHeldUndoesNoRevocation(t *testing.T) {
+	node, trust := upAlone(t), trustCommand(t)
+	for _, held := range []int32{1, 2} {
+		proxy := holdingProxy(t, node, held, func() {
+			issueAndRevoke(t, trust...)
+			issueAndRevoke(t, "token", "issue", "launched", "--read", "plans/") // which must not hide that
+		})
+		typeIn(t, "", "(?s)error: .*held up", append(trust, "--url", proxy)...)
+		if tokens := typeIn(t, "", "", "token", "list"); strings.Contains(tokens, "planners") {
+			t.Fatalf("the issuer is trusted again:\n%s", tokens)
+		}
+	}
+}
+
+func TestATrustThatAProxyHasHeldReplacesNoLaterOne(t *testing.T) {
+	node, trust := upAlone(t), trustCommand(t)
+	proxy := holdingProxy(t, node, 1, func() { typeIn(t, "", "^Issued token", trust...) })
+	typeIn(t, "", "(?s)error: .*held up", append(trust, "--write", "budgets/", "--url", proxy)...)
+}
+
+func TestASlowTrustPassesBesideALauncher(t *testing.T) {
+	node, trust := upAlone(t), trustCommand(t)
+	issueAndRevoke(t, trust...)
+	time.Sleep(time.Second) // a command's date may be a little early
+	proxy := holdingProxy(t, node, 1, func() { issueAndRevoke(t, "token", "issue", "launched", "--read", "plans/") })
+	typeIn(t, "", "^Issued token", append(trust, "--url", proxy)...)
+}
+
+func TestARetirementThatAProxyHasHeldEndsNoLaterToken(t *testing.T) {
+	node := upAlone(t)
+	typeIn(t, "", "", "epoch", "begin", "crew")
+	proxy := holdingProxy(t, node, 1, func() { typeIn(t, "", "^Issued token", "token", "issue", "crew", "--read", "plans/") })
+	typeIn(t, "", "(?i)retired|held up", "epoch", "retire", "1", "--agents-have-stopped", "--url", proxy)
 	tokens := typeIn(t, "", "", "token", "list")
-	knownbug.Open(t, "slow-command-undoes-later", !strings.Contains(tokens, "planners"), "the issuer is trusted again:\n%s", tokens)
+	knownbug.Open(t, "slow-command-undoes-later", strings.Contains(tokens, "crew"), "the later token has ended:\n%s", tokens)
 }

@@ -17,6 +17,7 @@ type draft struct {
 	ended     []sequencer.Token // the tokens that this version revokes or retires
 	signers   []*Signer         // of those that it issues
 	reseals   bool              // it retires a token, under which the signers may be sealed
+	orders    bool              // it is to become the table's Ordered
 }
 
 // newDraft starts from a version's content, less the tokens that expired long ago.
@@ -28,12 +29,13 @@ func newDraft(content []byte, version readgate.Position) (*draft, error) {
 	isNew := content == nil
 	t.openRegister(isNew)
 	t.Edition = max(t.Edition, version) + 1 // a mere count would go back when the end of the log is lost
+	t.Ordered = min(t.Ordered, version)
 	longAgo := time.Now().Add(-expiredRetention)
 	t.Entries = slices.DeleteFunc(t.Entries, func(e entry) bool { return e.Expired(longAgo) })
 	needed := *t
 	needed.Register = nil // which gets only the room that is left over
 	content, err = needed.encode()
-	const keysBytes = 128 // for the lists and numbers that are empty so far
+	const keysBytes = 160 // for the lists and numbers that are empty so far
 	return &draft{table: t, isNew: isNew, roomBytes: readgate.MaxShardBytes - len(content) - keysBytes}, err
 }
 
@@ -78,6 +80,7 @@ func (d *draft) issue(e entry, signers ...*Signer) error {
 		return err
 	}
 	d.Entries, d.signers = append(d.Entries, e), append(d.signers, signers...)
+	d.orders = d.orders || e.Trust != nil
 	if d.Register != nil && e.Epoch == d.Epochs.Common {
 		d.Register.add(e.Holder)
 	}
@@ -98,6 +101,7 @@ func (d *draft) revoke(id string) error {
 func (d *draft) end(e entry) {
 	d.ended = append(d.ended, tokenOf(digest(e.SHA256)))
 	d.roomBytes += e.storedBytes()
+	d.orders = d.orders || e.Trust != nil
 }
 
 func (e entry) storedBytes() int {

@@ -178,7 +178,7 @@ func (d *draft) retireEpoch(epoch readgate.Epoch) error {
 		d.Register = &register{Whole: true}
 	}
 	d.Epochs.Last++
-	*number = d.Epochs.Last
+	*number, d.orders = d.Epochs.Last, true
 	d.Entries = slices.DeleteFunc(d.Entries, func(e entry) bool {
 		if e.Epoch == epoch {
 			d.end(e)

@@ -81,6 +81,8 @@ type table struct {
 	Edition readgate.Position `json:"edition,omitempty"`
 	// Audiences has those of every trust that has been given since version 10. A JWT for one is refused once its trust has ended, and never ignored.
 	Audiences []audience `json:"audiences,omitempty"`
+	// Ordered is the last version, since version 10, that gave or ended a trust or retired an epoch; see overtaken.go.
+	Ordered readgate.Position `json:"ordered,omitempty"`
 }
 
 // A storedTable keeps the suspended tokens in a list of their own. Its key is
@@ -91,7 +93,7 @@ type storedTable struct {
 }
 
 func (t *table) encode() ([]byte, error) {
-	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register, Edition: t.Edition, Audiences: t.Audiences}}
+	stored := storedTable{table: table{Format: t.Format, Retired: t.Retired, Epochs: t.Epochs, Register: t.Register, Edition: t.Edition, Audiences: t.Audiences, Ordered: t.Ordered}}
 	for _, e := range t.Entries {
 		list := &stored.Entries
 		if e.Suspended {

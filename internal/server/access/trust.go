@@ -133,6 +133,9 @@ func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, err
 	e, _ := newEntry(grant) // nobody learns its secret
 	e.Trust, e.Keys = &trust, set.encode()
 	if err := s.update(ctx, func(d *draft) error {
+		if err := d.checkNotOvertaken(ctx); err != nil {
+			return err
+		}
 		e.Epoch = d.Epochs.of(e.Holder)
 		for _, earlier := range d.Entries { // the latest applies, though two come in a second or by different clocks
 			if earlier.Trust != nil && trust.overlaps(earlier.Trust) && !grant.sharesSessions(&earlier.Grant) {

@@ -169,7 +169,7 @@ func (s *Store) write(ctx context.Context, all []*change, fetch bool) (refusals 
 		}
 	}
 	base := s.cache.Load()
-	content, d, refusals, err := base.with(all)
+	content, d, refusals, err := base.with(all, s.Version == nil || s.Version() >= 10)
 	switch {
 	case err != nil:
 		return nil, err
@@ -241,7 +241,7 @@ func firstToExpire(all []*change, refusals map[*change]error) *Grant {
 }
 
 // with returns the table's content after some changes, its draft, and why it left out any of them.
-func (s *snapshot) with(all []*change) (content []byte, d *draft, refusals map[*change]error, err error) {
+func (s *snapshot) with(all []*change, keepsOrdered bool) (content []byte, d *draft, refusals map[*change]error, err error) {
 	d, err = newDraft(s.content, s.version)
 	if err != nil {
 		return nil, nil, nil, err
@@ -259,6 +259,9 @@ func (s *snapshot) with(all []*change) (content []byte, d *draft, refusals map[*
 		if refusal != nil {
 			refusals[c] = refusal
 		}
+	}
+	if d.orders && keepsOrdered {
+		d.Ordered = thisVersion
 	}
 	content, err = d.encode()
 	return content, d, refusals, err

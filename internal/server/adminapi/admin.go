@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"time"
 
+	"readgate"
 	"readgate/internal/base/timing"
 	"readgate/internal/consensus"
 	"readgate/internal/core/cluster"
@@ -45,7 +46,7 @@ func (s *Router) mountAdmin() {
 	s.MountJSON("POST /v1/admin/epochs", s.beginEpoch)
 	s.MountJSONWithin("DELETE /v1/admin/epochs/{number}", max(s.server.Config().Timeout, timing.RequestTimeout), s.retireEpoch)
 	s.RestsOn(Basis{alwaysWanted: true}, "DELETE /v1/admin/tokens/{id}")
-	s.RestsOn(Basis{Changed: Named, WithoutBarrier: true}, "POST /v1/admin/tokens") // see issueToken
+	s.RestsOn(Basis{Changed: Named, WithoutBarrier: true}, "POST /v1/admin/tokens") // see admitTrust
 	s.RestsOn(Basis{Changed: Named}, "POST /v1/admin/tokens/retire")
 	s.RestsOn(Basis{Changed: s.tokensChanged}, "POST /v1/admin/tokens/resume", "POST /v1/admin/epochs", "DELETE /v1/admin/epochs/{number}")
 	// Not /cmdline: the admin token may have been given as a flag.
@@ -158,10 +159,11 @@ func (s *Router) issueToken(r *http.Request) (any, error) {
 	var token access.Token
 	var secret string
 	if asked.Trust != nil {
-		// Nobody has the secret of a token that is issued late. But a late trust would undo the revocation of its twin.
-		if err = CheckDate(r, s.tokensChanged); err == nil {
-			token, err = s.tokens.Trust(r.Context(), grant, *asked.Trust)
+		ctx, refusal := s.admitTrust(r)
+		if refusal != nil {
+			return nil, refusal
 		}
+		token, err = s.tokens.Trust(ctx, grant, *asked.Trust)
 	} else {
 		token, secret, err = s.tokens.Issue(r.Context(), grant)
 	}
@@ -171,6 +173,29 @@ func (s *Router) issueToken(r *http.Request) (any, error) {
 	}
 	s.server.Config().Logger.Info("token issued", "id", token.ID, "holder", token.Holder)
 	return IssuedToken{Token: token, Secret: secret}, nil
+}
+
+// admitTrust dates a trust, and returns its context. Nobody has the secret
+// of a token that is issued late. But a late trust would undo the revocation of its twin.
+func (s *Router) admitTrust(r *http.Request) (context.Context, error) {
+	a := arrivalOf(r)
+	if err := a.awaitLeader(r.Context()); err != nil {
+		return nil, err
+	}
+	if err := s.dateByStamp(r); err != nil {
+		return nil, err
+	}
+	if err := CheckDate(r, s.tokensChanged); err != nil {
+		return nil, err
+	}
+	since, _ := SlowSince(r) // it may yet become slow, as it waits for the issuer
+	earliest, refusal := a.commandEarliest, errOvertaken(r)
+	return access.UnlessOvertaken(r.Context(), func(ordered readgate.Position) error {
+		if ordered > since.Position && time.Since(earliest) > maxPrompt {
+			return refusal
+		}
+		return nil
+	}), nil
 }
 
 func (s *Router) revokeToken(r *http.Request) (any, error) {
