@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** Past the limit, a PUT that loses three lines or items needs one more fetch.
 
-**Cost.** So does an honest one. On a busy shard that meets [another bug](trim-of-busy-shard-never-passes.md).
+**Cost.** So does an honest one. On a busy shard it [may need two](trim-of-busy-shard-never-passes.md).
 
 **Test.** `TestALongEntryHidesNoOmissionPastTheLimits`.

@@ -13,6 +13,6 @@ Status: fixed.
 **Tried, or not built.** Applying `--merge-drops` in full would leave agents that only PUT no way to remove one finished task without a rejection. A list may still be replaced by a text that shares no word with it, since release 9 promises that and outside tests rely on it. So a list's agent that writes from an empty copy is not stopped if all its words are new: its request is the same as that of one which starts the list afresh.
 At first the text had only to share no whole line. So one ticked entry and "rest unchanged", with no heading, erased all other entries.
 
-**Cost.** Trimming a log or clearing a board takes one more fetch, at a moment when nobody else writes it.
+**Cost.** Trimming a log or clearing a board takes one more fetch, or [two if it is busy](trim-of-busy-shard-never-passes.md).
 
 **Test.** `TestAPutThatLeavesOutMostOfAnUnmovedShardNeedsAnotherFetch` in `internal/server/httpapi`.

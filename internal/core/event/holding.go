@@ -21,6 +21,9 @@ func (t *Text) Fields(c *wire.Codec) {
 	wire.Int(c, &t.Refused)
 }
 
+// MaxWarnings is how often an agent that fetches each time is refused an omission.
+const MaxWarnings = 2
+
 // A Holding is what the read of a declared shard keeps besides its version. It needs version 9, and is never changed, so views share it.
 //
 // A read without one is judged by its version alone, like that of any other shard. So whatever loses a holding can only reject.
@@ -32,6 +35,9 @@ type Holding struct {
 	Void bool
 	// Bare is set if the read has shown the version and none of its text, so that no PUT was made from it. It needs version 10.
 	Bare bool
+	// Warnings counts the attempts that have been refused for leaving out most of the shard, up to MaxWarnings. It lasts while each
+	// text that the session fetches is followed by such a PUT, however that is rejected. It needs version 10.
+	Warnings uint8
 	// Earlier are the texts that the session had before it was shown this one, newest first, back to its last write.
 	Earlier []Text
 	// Wrote is the position of that write, or 0. Own is what package merge keeps of all that the session has written.
@@ -62,10 +68,10 @@ func (h *Holding) WasFetchedAgain() bool {
 	return len(h.Earlier) > 0 && h.Earlier[0].Refused != 0 && h.Earlier[0].Version == h.Version && h.Earlier[0].Edits == ""
 }
 
-// marksField codes Void and Bare in the byte that version 9 has for the first.
+// marksField codes Void, Bare and Warnings in the byte that version 9 has for the first.
 func (h *Holding) marksField(c *wire.Codec) {
-	const void, bare = 1, 2
-	var marks uint8
+	const void, bare, warning = 1, 2, 4
+	marks := h.Warnings * warning
 	if h.Void {
 		marks |= void
 	}
@@ -73,13 +79,13 @@ func (h *Holding) marksField(c *wire.Codec) {
 		marks |= bare
 	}
 	if wire.Int(c, &marks); c.Reading() {
-		h.Void, h.Bare = marks&void != 0, marks&bare != 0
+		h.Void, h.Bare, h.Warnings = marks&void != 0, marks&bare != 0, marks/warning
 	}
 }
 
 // A Declared is what a decision says of a declared shard that its commit writes.
 //
-// An accept gives the Holding of the read that it leaves, without Wrote. A rejection gives only Refused.
+// An accept gives the Holding of the read that it leaves, without Wrote. A rejection gives only Refused and Warnings.
 type Declared struct {
 	Shard string
 	Holding

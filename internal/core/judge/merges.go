@@ -20,6 +20,8 @@ type Comparison struct {
 	// For a shard that has not moved, it says why the write may not have been made from the session's last text.
 	NotMerged string
 	Refused   uint64
+	// Warnings is what the session's event.Holding is to have if the write is refused.
+	Warnings uint8
 }
 
 // GoesByVersion reports whether a subject's reads are stale whenever it has moved, whatever its texts say and whatever a commit writes.
@@ -58,7 +60,7 @@ func (t *trial) mayMerge(w *readgate.Write, s *Subject) bool {
 }
 
 // replacesDeclared reports whether a commit has a whole PUT of a declared shard that has not moved. That is stored as it is, so it
-// must not look as if it were made from some other text. An agent that means it gets through once it has fetched that version again.
+// must not look as if it were made from some other text. An agent that means it gets through once it has fetched that version again; see also event.Holding.Warnings.
 func replacesDeclared(t *trial, subject int) bool {
 	s := &t.Subjects[subject]
 	if !s.Replaced || s.Moved() || t.policy == Force || t.Version < 10 || !t.Rules.Merges.Declare(s.Name) {
@@ -126,7 +128,7 @@ func (t *trial) noteMerges() {
 				d.Declared = append(d.Declared, *left)
 			}
 		case o.Verdict == readgate.StaleRead && s.NotMerged != "" && s.Moved(), o.Verdict == readgate.UnreadTarget && s.isMisplaced():
-			o.NotMerged, d.Declared = s.NotMerged, append(d.Declared, event.Declared{Shard: shard, Holding: event.Holding{Text: event.Text{Refused: s.Refused}}})
+			o.NotMerged, d.Declared = s.NotMerged, append(d.Declared, event.Declared{Shard: shard, Holding: event.Holding{Text: event.Text{Refused: s.Refused}, Warnings: s.Warnings}})
 		}
 	}
 }

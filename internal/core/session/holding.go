@@ -60,6 +60,9 @@ func (s *State) beginHolding(r *record, declared bool) {
 		if next.Earlier = last.Earlier; last.Merged || last.Version != r.version || last.Refused != 0 && s.version >= 10 {
 			next.Earlier = append([]event.Text{last.Text}, last.Earlier[:min(len(last.Earlier), maxEarlier-1)]...)
 		}
+		if last.Refused != 0 || last.Version == r.version {
+			next.Warnings = last.Warnings
+		}
 	}
 	if declared {
 		s.setHolding(r, new(next))
@@ -120,7 +123,7 @@ func (s *State) voidHoldings(d *event.Decision, outcome *event.Outcome) {
 				next := *h
 				for _, w := range d.Declared {
 					if w.Shard == s.subject(r).Name && w.Refused != 0 {
-						next.Refused = w.Refused
+						next.Refused, next.Warnings = w.Refused, w.Warnings
 					}
 				}
 				next.Void = true

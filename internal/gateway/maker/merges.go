@@ -105,7 +105,7 @@ func (c *comparer) compareOne(ctx context.Context, subject, write int) error {
 		return merge.ErrMoved
 	}
 	claim, err := c.claimOn(ctx, head, s, write)
-	if err == nil {
+	if keepWarnings(s, claim); err == nil {
 		c.claims[subject], c.heads[subject] = claim, head
 	}
 	return err

@@ -9,6 +9,8 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"readgate"
 	"readgate/internal/base/pure"
 	"readgate/internal/core/event"
@@ -34,11 +36,61 @@ func (c *comparer) checkOrigin(ctx context.Context, s *judge.Subject, w *write) 
 	if base == nil || err != nil {
 		return cmp.Or(err, c.checkAgainstSent(ctx, d, s, w, nil))
 	}
-	panicked := pure.Do(func() { err = merge.CheckKeepsMost(base, w.sent.text) })
-	if err = cmp.Or(panicked, err); err != nil {
+	if err = c.checkOmission(ctx, s, w, base); err != nil {
 		return err
 	}
 	return c.checkAgainstSent(ctx, d, s, w, base)
+}
+
+func checkKeepsMost(base, sent *merge.Text) (err error) {
+	panicked := pure.Do(func() { err = merge.CheckKeepsMost(base, sent) })
+	return cmp.Or(panicked, err)
+}
+
+// checkOmission refuses a PUT that leaves out most of its base, unless its agent has been warned of that, and has fetched the shard since.
+// That fetch has shown a change, so a PUT that takes no note of it gets a second warning. It gets no third, since one that clears the shard never does.
+func (c *comparer) checkOmission(ctx context.Context, s *judge.Subject, w *write, base *merge.Text) error {
+	omission, h := checkKeepsMost(base, w.sent.text), s.MergeBase().Holding
+	if _, refused := errors.AsType[merge.Refusal](omission); !refused {
+		return omission
+	}
+	if s.Warnings = h.Warnings; h.Refused != 0 { // there has been no fetch
+		return omission
+	} else if h.Warnings >= event.MaxWarnings {
+		return nil
+	} else if h.Warnings > 0 {
+		err := c.checkAgainstRefused(ctx, s, w, base)
+		if _, refused := errors.AsType[merge.Refusal](err); !refused {
+			return err
+		}
+	}
+	s.Warnings++
+	return omission
+}
+
+// checkAgainstRefused fails with a merge.Refusal if a PUT may have been made from the same text as the last one, which was refused.
+func (c *comparer) checkAgainstRefused(ctx context.Context, s *judge.Subject, w *write, base *merge.Text) error {
+	earlier := s.MergeBase().Holding.Earlier
+	if len(earlier) == 0 || earlier[0].Refused == xxh3.Hash(w.asked.Content) {
+		return merge.ErrMoved
+	}
+	before, err := c.text(ctx, base.Declaration, s.ID, earlier[0])
+	if err != nil {
+		return err
+	}
+	claim := merge.Claim{Sent: w.sent.text, Base: base, Before: before}
+	panicked := pure.Do(func() { err = claim.Check() })
+	return cmp.Or(panicked, err)
+}
+
+// keepWarnings lets a session keep its warnings if it has made the same kind of PUT again, but has lost the race for the shard.
+func keepWarnings(s *judge.Subject, claim *merge.Claim) {
+	if claim == nil || claim.Sent == nil {
+		return
+	}
+	if warnings := s.MergeBase().Holding.Warnings; warnings > 0 && checkKeepsMost(claim.Base, claim.Sent) != nil {
+		s.Warnings = warnings
+	}
 }
 
 // checkAgainstSent is for a session that has merged a text into the shard, and then fetched the result. Its agent, or one of its

@@ -27,7 +27,7 @@ func CheckKeepsMost(base, sent *Text) error {
 	if !isBlank && base.Kind != Log && sharesNothing(base, sent) {
 		return nil
 	}
-	return Refusal(fmt.Sprintf("it has only %d of the %d entries that you read; send every one, or if you mean to remove them, fetch the document once more and send this again", has, had))
+	return Refusal(fmt.Sprintf("it has only %d of the %d entries that you read; send every one, or if you mean to remove them, fetch the document once more and remove them from what that shows", has, had))
 }
 
 func (t *Text) countEntries() (n int) {

@@ -3,6 +3,7 @@ package httpapi_test
 // The text that a client is shown, the one that it sends and the one that is stored may differ. These tests hold each front to that.
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"os"
@@ -14,7 +15,6 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
-	"readgate/internal/verify/knownbug"
 )
 
 const (
@@ -148,8 +148,55 @@ func TestATrimOfABusyShardPassesAfterAnotherFetch(t *testing.T) {
 	s.do("PUT", bobsShards+"log", "f\n").want(409, api.UnreadTarget)
 	s.do("PUT", "/s/ann/v1/shards/log", "a\nb\nc\nd\ne\nf\ng\n").ok()
 	s.do("GET", bobsShards+"log", "").ok()
-	status := s.do("PUT", bobsShards+"log", "f\ng\n").status
-	knownbug.Open(t, "trim-of-busy-shard-never-passes", status == 200, "the second attempt got %d", status)
+	s.do("PUT", bobsShards+"log", "f\ng\n").ok()
+}
+
+// Each shard starts with the entries a to f. "+g" has ann add one, "-a" has her remove one, and "get" is bob's fetch. Any other step is his PUT and its answer.
+func TestOnlyAnOmissionThatIsMeantPassesOnABusyShard(t *testing.T) {
+	for name, steps := range map[string]string{
+		"a trim":                        "get, f unread_target, +g, get, fg ok",
+		"each trim":                     "get, f unread_target, +g, get, fg ok, +h, +i, +j, get, j unread_target, +k, get, jk ok",
+		"a trim that loses races":       "get, f unread_target, +g, get, +h, fg stale_read, get, +i, gh stale_read, +j, get, ij ok",
+		"the same text each time":       "get, a unread_target, +g, get, a unread_target, +h, get, a ok",
+		"no text":                       "get, _ unread_target, +g, get, _ unread_target, +h, get, +i, _ stale_read, get, _ ok",
+		"no fetch":                      "get, f unread_target, f unread_target, f unread_target, +g, get, f unread_target, fg unread_target",
+		"another trim of the old text":  "get, f unread_target, +g, get, ef unread_target",
+		"the old trim, which is nearer": "get, f unread_target, -a, -b, +g, get, f unread_target",
+		"a change after the fetch":      "get, f unread_target, +g, get, f unread_target, +h, get, +i, f stale_read, f stale_read",
+		"only lost races":               "get, +g, f stale_read, get, +h, fg stale_read, get, gh unread_target",
+		"a slip after a mended one":     "get, f unread_target, +g, get, abcdefgx ok, +h, get, h unread_target",
+		"a slip after another PUT":      "get, f unread_target, +g, get, -a, bcdefgx stale_read, +h, get, h unread_target",
+		"a slip after a later fetch":    "get, f unread_target, +g, get, +h, get, gh stale_read, +i, get, hi unread_target",
+	} {
+		for _, kind := range []string{"log", "list"} {
+			t.Run(kind+"/"+name, func(t *testing.T) {
+				playOmissions(t, serveWith(t, cluster.Choices{cluster.Merge: "doc=" + kind}), steps)
+			})
+		}
+	}
+}
+
+func playOmissions(t *testing.T, s *site, steps string) {
+	text := func(entries string) (text string) {
+		for _, entry := range strings.Trim(entries, "_") {
+			text += fmt.Sprintf("- task %c\n", entry)
+		}
+		return text
+	}
+	s.do("PUT", annsShards+"doc", text("abcdef")).ok()
+	for i, step := range strings.Split(steps, ", ") {
+		anns := fmt.Sprintf("/s/ann%d/v1/shards/doc", i)
+		switch entries, want, _ := strings.Cut(step, " "); {
+		case step == "get":
+			s.do("GET", bobsShards+"doc", "").ok()
+		case step[0] == '+':
+			s.do("PUT", anns, s.do("GET", anns, "").ok().body+text(step[1:])).ok()
+		case step[0] == '-':
+			s.do("PUT", anns, strings.Replace(s.do("GET", anns, "").ok().body, text(step[1:]), "", 1)).ok()
+		default:
+			equal(t, fmt.Sprintf("step %d, %q,", i+1, step), cmp.Or(string(s.do("PUT", bobsShards+"doc", text(entries)).problem.Code), "ok"), want)
+		}
+	}
 }
 
 func TestAMergedUploadGetsATagThatNamesNoVersion(t *testing.T) {
