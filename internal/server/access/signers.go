@@ -75,6 +75,8 @@ type signers struct {
 
 	mu    sync.RWMutex
 	byKey recent.Map[string, *Signer] // nil for an access key that has signed with no token
+	// foundLately ends with found. It is replaced, and never changed.
+	foundLately []*Signer
 }
 
 // signersOf returns the list for a version of the table.
@@ -197,7 +199,7 @@ func (s *Store) search(ctx context.Context, signature *sigv4.Signature, table re
 	}
 	signer := signerAmong(signature, list.all...)
 	if signer != nil {
-		s.signers.found.Store(signer)
+		s.signers.noteFound(signer)
 	}
 	return signer, nil
 }

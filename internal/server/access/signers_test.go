@@ -205,3 +205,41 @@ func TestAConnectionsSignerNeedsNoSearchThoughOthersShareItsAccessKey(t *testing
 		}
 	})
 }
+
+func TestATokenThatIsNewOrInUseNeedsNoSearch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := access.NewStore(new(cluster), "")
+		var secrets []string
+		for i := range 60 {
+			_, secret := issue(t, s, fmt.Sprint("holder", i))
+			secrets = append(secrets, secret)
+		}
+		want := func(i int, likely bool) {
+			t.Helper()
+			signer := access.LikelySigner(s, signedWith(t, secrets[i], "auto"))
+			if (signer != nil) != likely {
+				t.Fatalf("token %d is likely: %t", i, !likely)
+			}
+			if likely {
+				if grant, err := s.AuthenticateBy(t.Context(), signer, time.Now()); err != nil || grant.Holder != fmt.Sprint("holder", i) {
+					t.Fatalf("token %d is taken for %+v (%v)", i, grant, err)
+				}
+			}
+		}
+		for i := range 40 {
+			want(i, false)
+			_, err := s.FindSigner(t.Context(), signedWith(t, secrets[i], "auto"), "", time.Now())
+			must(t, err)
+			want(i, true)
+			want(0, true) // which stays in use
+		}
+		for i := 44; i < 60; i++ {
+			want(i, true)
+		}
+		want(30, true)
+		want(1, false)
+		if access.LikelySigner(s, signedWith(t, "wrong", "auto")) != nil {
+			t.Error("a wrong signature has a signer")
+		}
+	})
+}

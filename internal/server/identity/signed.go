@@ -76,7 +76,9 @@ func (r *Resolver) signerOf(ctx context.Context, h *Head, signature *sigv4.Signa
 	if !known {
 		var err error
 		w.BeforeWait()
-		signer, err = r.Tokens.FindSigner(ctx, signature, h.Peer.searcher(), now)
+		if signer = access.LikelySigner(r.Tokens, signature); signer == nil {
+			signer, err = r.Tokens.FindSigner(ctx, signature, h.Peer.searcher(), now)
+		}
 		h.Peer.misSigned = signer == nil && (err == nil || h.Peer.misSigned)
 		if err != nil {
 			return Token{}, api.ProblemOf(err)
