@@ -50,10 +50,14 @@ var errTableFull = &readgate.Refusal{
 	Detail: "The table of tokens is full, so nothing was changed: revoke some, or let one token serve many sessions.",
 }
 
-// makeRoomFor drops the expired tokens if they are in the way. They are kept only to say why they are refused.
-func (d *draft) makeRoomFor(item any) error {
-	size := sizeInList(item)
-	if size > d.roomBytes {
+// rotationBytes is room that only issuers' new keys and retired admin tokens may take, so that a launcher which fills the table stops no rotation.
+const rotationBytes = 64 << 10
+
+func (d *draft) makeRoomFor(item any) error { return d.take(sizeInList(item), rotationBytes) }
+
+// take takes room if some more is spare. It drops the expired tokens if they are in the way. They are kept only to say why they are refused.
+func (d *draft) take(size, spare int) error {
+	if size+spare > d.roomBytes {
 		now, freed := time.Now(), 0
 		inForce := slices.DeleteFunc(slices.Clone(d.Entries), func(e entry) bool {
 			if e.Expired(now) {
@@ -61,7 +65,7 @@ func (d *draft) makeRoomFor(item any) error {
 			}
 			return e.Expired(now)
 		})
-		if size > d.roomBytes+freed {
+		if size+spare > d.roomBytes+freed {
 			return errTableFull
 		}
 		d.Entries, d.roomBytes = inForce, d.roomBytes+freed
@@ -138,7 +142,7 @@ func (d *draft) retire(sum digest) error {
 	case slices.ContainsFunc(d.Entries, func(e entry) bool { return digest(e.SHA256) == sum }):
 		return errRetiresIssued
 	}
-	err := d.makeRoomFor(sum[:])
+	err := d.take(sizeInList(sum[:]), 0)
 	if err == nil {
 		d.Retired, d.ended = append(d.Retired, sum[:]), append(d.ended, tokenOf(sum))
 	}
