@@ -2,6 +2,3 @@ package readgate
 
 // PurgesShard is the system's document that each purge writes, so that its version tells every node of the latest. It has no content.
 var PurgesShard = SystemShard("purges")
-
-// PurgeVersion is the first version of a cluster that has purges.
-const PurgeVersion = 9

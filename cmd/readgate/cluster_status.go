@@ -208,12 +208,8 @@ func describeLastHolders(s *node.Status) string {
 	if ids == nil {
 		return ""
 	}
-	command := "give-up-versions"
-	if s.Version == 8 { // in which a removal does that
-		command = "remove"
-	}
-	return fmt.Sprintf("Some content may be only on the nodes %v, which are down, and removals wait for it. Start them. For each that is lost for good, run readgate cluster %s NODE, "+
-		"which gives up the old versions that only it has. Then use readgate rm on any shard that the logs say no replica has.", ids, command)
+	return fmt.Sprintf("Some content may be only on the nodes %v, which are down, and removals wait for it. Start them. For each that is lost for good, run readgate cluster give-up-versions NODE, "+
+		"which gives up the old versions that only it has. Then use readgate rm on any shard that the logs say no replica has.", ids)
 }
 
 // printReach says how far back changes can be undone.

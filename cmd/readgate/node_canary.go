@@ -24,7 +24,7 @@ import (
 	"readgate/internal/server/api"
 )
 
-// Nodes that speak a version before 8 cannot work with this build, and refuse a directory that it has opened. So a node
+// Nodes that speak a version before 9 cannot work with this build, and refuse a directory that it has opened. So a node
 // that is upgraded alone, as a StatefulSet's first pod is, must not open its directory, or it could not go back.
 
 const canvassEvery = 200 * time.Millisecond

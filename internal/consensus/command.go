@@ -24,8 +24,6 @@ const (
 	ErrTooFew rpc.Error = "too few nodes would be left for the replicas; join another first"
 	// ErrNodeIsUp means that the leader hears from the node.
 	ErrNodeIsUp rpc.Error = "it is up, and passes its versions on"
-	// ErrNotFinalized means that the cluster still speaks version 8.
-	ErrNotFinalized rpc.Error = "until readgate cluster upgrade finalize has been run, readgate cluster remove gives them up"
 	// ErrNoMember means that the node is no member of the sequencer.
 	ErrNoMember rpc.Error = "only a member of the sequencer can lead"
 	// ErrNotPreferred means that the lead would leave the node again by itself.
@@ -147,10 +145,7 @@ func (p *Peer) Remove(ctx context.Context, id cluster.NodeID) error {
 // GiveUpVersions has replicas stop waiting for the old versions that only a node which is down may have, unless it returns.
 func (p *Peer) GiveUpVersions(ctx context.Context, id cluster.NodeID) error {
 	return p.command(ctx, func(m *cluster.Map) (*command, error) {
-		switch n := m.Node(id); {
-		case p.Directory.Version() < 9:
-			return nil, ErrNotFinalized
-		case n != nil && n.VersionsGivenUp, slices.Contains(m.Removed, id):
+		if n := m.Node(id); n != nil && n.VersionsGivenUp || slices.Contains(m.Removed, id) {
 			return nil, nil
 		}
 		return &command{nodeRequest: nodeRequest{id}, verb: giveUpVersions}, nil

@@ -23,9 +23,7 @@ func (p *Peer) sendHeartbeats() {
 	if p.member != nil {
 		m.report.Node.MemberID, m.report.Hears, m.report.WouldLead = p.member.memberID, p.heardWithin(timing.SilentAfter), p.member.wouldLead()
 	}
-	if measures := p.meter.Beat(); p.Directory.Version() >= 9 {
-		m.measures = measures
-	}
+	m.measures = p.meter.Beat()
 	known := p.Directory.Map()
 	if known != nil {
 		m.report.Epoch = known.Epoch
@@ -161,9 +159,8 @@ func (p *Peer) replyTo(to *cluster.Node, asked *heartbeat) *heartbeatReply {
 	}
 	if o := p.leaderState(); o != nil {
 		e.leads, e.silent, e.lag = o.term, o.silentAsOfTick(to.ID), o.lag
-		if e.silences, e.slow = o.silencesFor(to), p.board.Slow(); p.Directory.Version() >= 9 {
-			e.cut, e.backedUp = orderedCut{o.appliedCut(), o.applied.cluster.Epoch}, o.backedUp > 1
-		}
+		e.silences, e.slow = o.silencesFor(to), p.board.Slow()
+		e.cut, e.backedUp = orderedCut{o.appliedCut(), o.applied.cluster.Epoch}, o.backedUp > 1
 	}
 	if _, led := p.Directory.Leader(); !led {
 		for _, voter := range slices.Concat(e.Voters.Members, e.Voters.Outgoing) {

@@ -180,7 +180,7 @@ func (o *leaderState) propose() {
 		o.amend().NotePeriod(o.sequencer.Position(), header.WallMillis)
 	}
 	if o.next != nil {
-		if o.current.Version >= 9 && o.next.LeavesStray(o.current) {
+		if o.next.LeavesStray(o.current) {
 			o.next.StrayUntil = header.Time + cluster.StrayFor
 		}
 		o.current, o.next, header.Map = o.next, nil, wire.Marshal(o.next)

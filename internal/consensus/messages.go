@@ -71,9 +71,7 @@ func (p *heartbeat) Fields(c *wire.Codec) {
 	if c.Added(2, p.report.Stopped != cluster.PartitionSet{}) {
 		c.Array(p.report.Stopped[:])
 	}
-	if c.Added(3, p.report.Shelved != cluster.PartitionSet{}) {
-		c.Array(p.report.Shelved[:])
-	}
+	// Group 3 was version 8's.
 	if c.Added(4, p.measures.Stops > 0 || len(p.measures.Links) > 0) {
 		p.measures.Fields(c)
 	}

@@ -44,3 +44,28 @@ func TestContract(t *testing.T) {
 		}
 	}
 }
+
+// TestContractBeforeAnUpgradeIsFinal plays each script on a cluster that still speaks the last release's version.
+func TestContractBeforeAnUpgradeIsFinal(t *testing.T) {
+	paths, err := filepath.Glob("testdata/*.txt")
+	if err != nil || len(paths) == 0 {
+		t.Fatal("no scripts", err)
+	}
+	for _, path := range paths {
+		lines, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			t.Parallel()
+			synctest.Test(t, func(t *testing.T) {
+				c := nodetest.Start(t, nodetest.Options{
+					Nodes: 3, MaxReads: 5, Version: cluster.OldestVersion,
+					Found: func(s *cluster.Settings) { s.Rules.Parts = "*" },
+				})
+				c.Net.SetConditions(memnet.Conditions{Delay: time.Millisecond, Jitter: 2 * time.Millisecond})
+				c.Script().Run(string(lines))
+			})
+		})
+	}
+}

@@ -317,5 +317,5 @@ func (begun Committing) Roamed() bool {
 			return true
 		}
 	}
-	return w.g.Directory.Version() < 9 || w.g.roll.MayTakeBack(w.session) // before that version a fetch names no node
+	return w.g.roll.MayTakeBack(w.session)
 }

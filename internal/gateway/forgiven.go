@@ -54,7 +54,7 @@ func mayYetHaveWitness(ctx context.Context, w *witness) bool {
 
 // noteWitnesses says in the commit's decision what becomes of the session's forgiven reads.
 func (w *witness) noteWitnesses(d *event.Decision) {
-	if d.Version = w.g.decisionVersion(); d.Effect != event.Accepted || w.view.Forgiven == nil {
+	if d.Version = w.g.Directory.Version(); d.Effect != event.Accepted || w.view.Forgiven == nil {
 		return
 	}
 	//sim:plant accept-forgets-other-copy false
@@ -100,14 +100,6 @@ func AbsenceCost(g *Gateway) (rejected, commits int64, within time.Duration) {
 		return rejected, max(rejected, c.total()-s.calls), time.Since(s.began)
 	}
 	return 0, 0, 0
-}
-
-// decisionVersion returns event.Decision.Version.
-func (g *Gateway) decisionVersion() cluster.Version {
-	if version := g.Directory.Version(); version >= 9 {
-		return version
-	}
-	return 0
 }
 
 // glimpseVersion returns event.Glimpse.Version.

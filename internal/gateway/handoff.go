@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"readgate"
-	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
 	"readgate/internal/core/session"
@@ -56,7 +55,7 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 	}
 	if h.source == nil {
 		k.beforeWaiting()
-		request := replica.ViewRequest{Session: h.from, ToCopy: k.g.Directory.Version() >= 9}
+		request := replica.ViewRequest{Session: h.from, ToCopy: true}
 		if h.source, err = k.g.viewNow(ctx, request); err == nil && h.source.Quarantined { // the answer will say that it is pruned
 			err = k.g.store(ctx, h.from)
 		}
@@ -71,7 +70,7 @@ func (h *handoff) judge(ctx context.Context, k *keyed) (r ruling, err error) {
 	if err := k.pay(ctx); err != nil {
 		return r, err
 	}
-	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads, k.g.Directory.Version()); r.objection != nil {
+	if r = h.copyInto(&k.view.View, k.g.Directory.Map().Settings.MaxReads); r.objection != nil {
 		return r, nil
 	}
 	if r.handoff.IsBaseline {
@@ -138,7 +137,7 @@ func (h *handoff) choose(into *session.View) (plain event.PlainCopies, copies []
 	return nil, slices.DeleteFunc(copies, func(r event.Copy) bool { return h.only != nil && !session.Names(h.only, r.Subject) }), nil
 }
 
-func (h *handoff) copyInto(into *session.View, maxReads int, version cluster.Version) ruling {
+func (h *handoff) copyInto(into *session.View, maxReads int) ruling {
 	if h.source.Changed == 0 && !h.source.Pruned {
 		return refused(errUnknownSource)
 	}
@@ -153,7 +152,7 @@ func (h *handoff) copyInto(into *session.View, maxReads int, version cluster.Ver
 			counted++
 		}
 	}
-	if version >= 9 && plain == nil {
+	if plain == nil {
 		e.Plain, e.Copies = event.SplitCopies(copies)
 	}
 	e.IsBaseline = len(into.Reads) == 0 && session.IsWorthPacking(e.Plain.Len())

@@ -90,7 +90,7 @@ func (g *Gateway) Peek(ctx context.Context, shard string, version readgate.Posit
 		return doc, err
 	}
 	doc, stored, err := peekKept(ctx, g, shard, version)
-	if err != nil || g.Directory.Version() < readgate.PurgeVersion {
+	if err != nil {
 		return doc, err
 	}
 	// It may have come from a cache or a replica that has yet to hear of a purge.

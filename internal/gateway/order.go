@@ -115,7 +115,7 @@ func (b *obeying) fenceAt(ctx context.Context, barrier, atLeast readgate.Positio
 func (b *obeying) submit(ctx context.Context, r *ruling) (submit.Answer, error) {
 	op := sequencer.Op{Commit: new(b.claims())}
 	if r.objection == nil {
-		decision := event.Decision{Effect: r.effect, Handoff: r.handoff, View: b.judgedFrom(), Key: b.key, Remembered: true, Version: b.g.decisionVersion()}
+		decision := event.Decision{Effect: r.effect, Handoff: r.handoff, View: b.judgedFrom(), Key: b.key, Remembered: true, Version: b.g.Directory.Version()}
 		if r.effect != event.Copied {
 			decision.Dated, decision.View = true, b.resetsThrough()
 		}

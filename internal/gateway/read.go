@@ -227,7 +227,7 @@ func (r *Reading) name(g *Gateway, session string, subject readgate.Subject, fet
 	//sim:plant glance-permits insert fetch = fetch || !subject.Listing
 	r.replaces, r.fetch = fetch, fetch && !subject.Listing
 	//sim:plant fetch-names-no-node false
-	if r.read.Server = event.UnnamedServer; fetch && g.Directory.Version() >= 9 {
+	if r.read.Server = event.UnnamedServer; fetch {
 		r.read.Server = event.ServerOf(g.Self)
 	}
 }

@@ -54,7 +54,7 @@ func (t *teller) revealedBy(o *event.Outcome) (news []event.Fact) {
 
 // noteVersions has an unread_target keep the versions of its shards. They may have left the history by the time of a replay.
 func (t *teller) noteVersions(ctx context.Context, o *event.Outcome) {
-	if o.Verdict != readgate.UnreadTarget || t.g.Directory.Version() < 9 {
+	if o.Verdict != readgate.UnreadTarget {
 		return
 	}
 	places := make(map[string]*readgate.Position, len(o.Shards))

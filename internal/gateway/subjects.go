@@ -176,9 +176,7 @@ func (c *Config) floor() readgate.Position {
 
 // writesAfter asks the sequencer for all the writes after a position.
 func (c *Config) writesAfter(ctx context.Context, after readgate.Position) (*sequencer.Writes, error) {
-	if c.Directory.Version() < 9 {
-		return nil, errUnavailable
-	} else if c.Directory.Stamp().Position <= after { // which lets an idle cluster's log rest
+	if c.Directory.Stamp().Position <= after { // which lets an idle cluster's log rest
 		return &sequencer.Writes{After: after, Through: after}, nil
 	}
 	answer, err := c.Sequencer.Submit(ctx, &sequencer.Op{Commit: &sequencer.Commit{WritesAfter: after}}, nil)

@@ -146,7 +146,7 @@ func TestLastHoldersThatAreStartedDuringTheirRemovalPassOnOldVersions(t *testing
 
 func TestGivingUpVersionsLosesOnlyThoseThatNoOtherNodeHas(t *testing.T) {
 	t.Parallel()
-	for _, version := range []cluster.Version{8, 9} {
+	for _, version := range []cluster.Version{8, 9} { // a converted cluster's map names 8 until it is finalized
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 6, Version: version}, func(whole *stage) {
 				s := whole.shortage()
@@ -155,20 +155,19 @@ func TestGivingUpVersionsLosesOnlyThoseThatNoOtherNodeHas(t *testing.T) {
 				}
 				time.Sleep(time.Second)
 				giveUp := func(i int) error { return s.Nodes[s.leader].GiveUpVersions(s.t.Context(), cluster.NodeID(i)) }
-				if err := giveUp(s.lost[0]); !errors.Is(err, map[cluster.Version]error{8: consensus.ErrNotFinalized, 9: consensus.ErrNodeIsUp}[version]) {
+				if err := giveUp(s.lost[0]); !errors.Is(err, consensus.ErrNodeIsUp) {
 					s.t.Error("giving up the versions of a node that is up got", err)
 				}
 				s.Crash(s.lost...)
 				s.rot(s.survivor, "lost")
 				time.Sleep(time.Minute)
-				if s.beginRemoval(s.lost...); version == 9 {
-					s.giveUpVersions(s.lost[0])
-					time.Sleep(time.Minute)
-					if m := s.Nodes[s.leader].Map(); len(m.Removed) > 0 || !s.namedAsLastHolder(s.lost[1]) {
-						s.t.Fatal("with one last holder left, the cluster has removed", m.Removed)
-					}
-					s.giveUpVersions(s.lost[1])
+				s.beginRemoval(s.lost...)
+				s.giveUpVersions(s.lost[0])
+				time.Sleep(time.Minute)
+				if m := s.Nodes[s.leader].Map(); len(m.Removed) > 0 || !s.namedAsLastHolder(s.lost[1]) {
+					s.t.Fatal("with one last holder left, the cluster has removed", m.Removed)
 				}
+				s.giveUpVersions(s.lost[1])
 				s.awaitRemovals()
 				s.AwaitReady()
 				s.Crash(s.survivor)

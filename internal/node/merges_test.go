@@ -362,16 +362,6 @@ func TestAMergedReadIsStaleOnceItsShardIsNotDeclared(t *testing.T) {
 	})
 }
 
-func TestDeclarationsWaitForVersion9(t *testing.T) {
-	play(t, nodetest.Options{Version: 8}, func(s *stage) {
-		for name, value := range map[string]string{cluster.Merge: "a=log", cluster.MergeID: "a=T", cluster.ShowChanges: "true"} {
-			if _, err := s.Nodes[0].Choose(s.t.Context(), cluster.Choices{name: value}); err == nil || !strings.Contains(err.Error(), "finalize") {
-				s.t.Errorf("--%s gave %v", name, err)
-			}
-		}
-	})
-}
-
 func TestAnOfferEndsWithAWriteOrItsLease(t *testing.T) {
 	playDeclared(t, 3, func(s *stage) {
 		s.plainAgent("creator", 0).mustPut("deal/a", board, readgate.Accepted)

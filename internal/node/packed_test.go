@@ -13,8 +13,8 @@ import (
 	"readgate/internal/node/nodetest"
 )
 
-func TestALargeBodyIsPackedOnlyAfterFinalizeAndReadsTheSameFromEverywhere(t *testing.T) {
-	for version, wantPacked := range map[cluster.Version]bool{cluster.OldestVersion: false, cluster.NewestVersion: true} {
+func TestALargeBodyIsPackedAndReadsTheSameFromEverywhere(t *testing.T) {
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		for name, arenaBytes := range map[string]int64{"in the arena": 0, "too large for it": 16 << 10} {
 			t.Run(fmt.Sprint(version, " ", name), func(t *testing.T) {
 				configure := func(cfg *node.Config) { cfg.BodyBytes = arenaBytes }
@@ -31,7 +31,7 @@ func TestALargeBodyIsPackedOnlyAfterFinalizeAndReadsTheSameFromEverywhere(t *tes
 					for _, i := range s.all() {
 						plain += s.copies(i, "plan")
 					}
-					if packed := plain == 0; packed != wantPacked {
+					if plain != 0 {
 						s.t.Errorf("the disks have %d plain copies of its text", plain)
 					}
 					s.Run("agent put plan " + body + "! => accepted v2")

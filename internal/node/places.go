@@ -35,7 +35,7 @@ func (p *places) Send(to string, news *admission.News) { p.node.endpoint.Notify(
 
 func (p *places) Addresses() (addresses []string) {
 	m := p.node.directory.Map()
-	if m == nil || p.node.directory.Version() < 9 {
+	if m == nil {
 		return nil
 	}
 	for _, peer := range m.Nodes {

@@ -276,7 +276,7 @@ func TestTheRecordOfAnOlderFormatBeginsAtTheUpgrade(t *testing.T) {
 
 func TestALongSessionLogsWhatHasChangedAndTheRecordHasAllItsReads(t *testing.T) {
 	const library, commits = 300, 20
-	for _, version := range []cluster.Version{8, 9} {
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			play(t, nodetest.Options{Nodes: 6, Version: version, Configure: savingOften}, func(s *stage) {
 				var want []record.Read
@@ -297,7 +297,7 @@ func TestALongSessionLogsWhatHasChangedAndTheRecordHasAllItsReads(t *testing.T) 
 				for _, i := range s.all() {
 					bytes += s.Nodes[i].Status().Usage.Record.Bytes
 				}
-				if whole := int64(3 * 30 * library); (bytes < commits*whole/4) != (version == 9) {
+				if whole := int64(3 * 30 * library); bytes >= commits*whole/4 {
 					s.t.Errorf("the record takes %d bytes, and one whole set %d", bytes, whole)
 				}
 				all := s.recorded(0, record.Query{ReadSets: true, Limit: 7}).Commits

@@ -21,11 +21,11 @@ func withRefusedVersionGone(t *testing.T, version cluster.Version, rest func(s *
 }
 
 func TestAReplayedRefusalWhoseVersionIsGoneNamesARealOne(t *testing.T) {
-	for version, named := range map[cluster.Version]string{8: "v2", 9: "v1"} { // an outcome of version 8 lacks its own
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			withRefusedVersionGone(t, version, func(s *stage) {
 				s.on(0, "bob put lock bob key=k => unread_target lock replayed", "ann put lock c => accepted v3", "bob put log x => accepted v4",
-					"ann delete lock => accepted v5", "bob put notes taken => stale_read lock?exists:"+named+">v5")
+					"ann delete lock => accepted v5", "bob put notes taken => stale_read lock?exists:v1>v5")
 			})
 		})
 	}

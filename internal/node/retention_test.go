@@ -50,7 +50,7 @@ func TestOldVersionsAreKeptForTheRetentionWhileTheDiskHasRoom(t *testing.T) {
 
 func TestANodeWithLittleRoomMovesTheHorizonAndErasesOnlyItsOwnCopies(t *testing.T) {
 	t.Parallel()
-	for _, version := range []cluster.Version{8, 9} {
+	for _, version := range []cluster.Version{cluster.OldestVersion, cluster.NewestVersion} {
 		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
 			const budget = 20_000
 			play(t, nodetest.Options{Nodes: 3, Version: version, Configure: func(cfg *node.Config) {
@@ -74,7 +74,7 @@ func TestANodeWithLittleRoomMovesTheHorizonAndErasesOnlyItsOwnCopies(t *testing.
 				s.Stop(0)
 				s.restart(0)
 				for _, i := range []int{0, 2} {
-					if logged := horizonOn(i) == horizonOn(1); horizonOn(1) == 0 || logged != (version == 9) {
+					if horizonOn(1) == 0 || horizonOn(i) != horizonOn(1) {
 						s.t.Errorf("node %d has the horizon %d, and the small node %d", i, horizonOn(i), horizonOn(1))
 					}
 				}

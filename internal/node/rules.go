@@ -70,11 +70,6 @@ func (n *Node) ChooseAtFloor(ctx context.Context, choices cluster.Choices, floor
 	return settings, err
 }
 
-func errRuleWaits(name string) error {
-	return &readgate.Refusal{Code: readgate.PreconditionFailed, Detail: fmt.Sprintf(
-		"Nothing was changed, because --%s cannot be stored until the upgrade is finalized: upgrade every node, and run readgate cluster upgrade finalize.", name)}
-}
-
 var errOvertaken = &readgate.Refusal{
 	Code:   readgate.PreconditionFailed,
 	Detail: "Others changed the cluster's settings meanwhile, and yours are not in force: see readgate cluster status, and set them again if you still want them.",
@@ -100,9 +95,6 @@ func (n *Node) change(ctx context.Context, choose func(cluster.Settings) cluster
 		}
 		if err != nil || next == current {
 			return current, err
-		}
-		if name := next.FirstOfVersion9(); name != "" && n.directory.Version() < 9 {
-			return current, errRuleWaits(name)
 		}
 		err = n.peer.ProposeRules(ctx, current.Rules.Version, choices)
 		if err != nil && !inForce(choices, n.directory.Map().Settings) { // the change that has made it unwanted may be its own

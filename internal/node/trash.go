@@ -15,5 +15,4 @@ func (n *Node) tendTrash(ctx context.Context) {
 	}
 	n.watchers.Go(func() { can.KeepExpiring(ctx, leads, n.cfg.Logger) })
 	n.watchers.Go(func() { can.KeepCounting(ctx) })
-	n.watchers.Go(func() { can.CoverOldNodes(ctx, n.cfg.ID, n.peer.Silent, n.cfg.Logger) })
 }

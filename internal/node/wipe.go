@@ -63,7 +63,7 @@ func HearOfPurge(n *Node, purged readgate.Position) { replica.WiperOf(n.store).H
 // LookForPurge has a node hear of every purge that was made before the call, if it can find out before ctx ends. It returns the latest that it knows.
 func LookForPurge(ctx context.Context, n *Node) readgate.Position {
 	store := replica.WiperOf(n.store)
-	if _, led := n.directory.Leader(); led && n.directory.Map() != nil && n.directory.Version() >= readgate.PurgeVersion {
+	if _, led := n.directory.Leader(); led && n.directory.Map() != nil {
 		if now, err := n.sequencer.Barrier(ctx); err == nil {
 			store.Hear(store.LatestPurge(ctx, now))
 		}
@@ -85,7 +85,7 @@ func (w *wiper) run(ctx context.Context, n *Node) {
 	stop := func() {}
 	for wait.For(ctx, every) {
 		m := n.directory.Map()
-		if m == nil || n.directory.Version() < readgate.PurgeVersion {
+		if m == nil {
 			continue
 		}
 		every = lookEvery(m)

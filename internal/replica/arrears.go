@@ -14,7 +14,7 @@ import (
 // The others are withdrawn, and will be copied from a peer.
 func passCut(ctx context.Context, s *Store, at *cursor) {
 	cut, m := s.Directory.Cut()
-	if s.Directory.Version() >= 9 && cut <= at.index() { // the map may not name the copy yet
+	if cut <= at.index() { // the map may not name the copy yet
 		wait.For(ctx, reviewEvery)
 		return
 	}

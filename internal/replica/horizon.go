@@ -24,9 +24,6 @@ import (
 // The horizon ends a promise, and erases nothing. A replica that has room keeps earlier chains, and fetches those that its
 // peers still have. So neither one small disk nor one lost blob costs the other replicas their history.
 
-// horizonVersion is the first that logs horizons. Before it each replica moves its own, and tells nobody.
-const horizonVersion cluster.Version = 9
-
 // horizonTimeout is how long a replica waits for the log to take a horizon. It asks again when it next needs one.
 const horizonTimeout = time.Second
 
@@ -82,7 +79,7 @@ func (s *Store) moveHorizons(ctx context.Context, moves ...horizonMove) bool {
 		})
 	}
 	//sim:plant unlogged-horizon false
-	if len(op.Events) > 0 && s.Directory.Version() >= horizonVersion {
+	if len(op.Events) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, horizonTimeout)
 		defer cancel()
 		if answer, err := s.Sequencer.Submit(ctx, &op, nil); err != nil || answer.Status != sequencer.Placed {

@@ -17,9 +17,6 @@ func Latest(ctx context.Context, s *Store, shards []readgate.ID, atLeast readgat
 	all := make([]readgate.Change, len(shards))
 	var calls sync.WaitGroup
 	for _, sh := range s.router.ShareOut(len(shards), func(i int) readgate.ID { return shards[i] }) {
-		if sh.Source != s.Self.Address && s.Directory.Version() < 9 {
-			continue
-		}
 		calls.Go(func() {
 			answer := *askNode(ctx, s, sh.Source, rpc.Latest, &versionsQuery{atLeast, route.Pick(sh, shards)}, latestServer(s))
 			for i := range min(len(answer), len(sh.Indexes)) {

@@ -232,12 +232,12 @@ func (r *replica) saveParts(id readgate.ID, s *cachedSession) (record []byte) {
 	floor := min(s.StoredFloor(), intact)
 	if small && !s.unloading || s.Pruned() {
 		c := wire.Writer(whole)
-		if c.Added(floorGroup, floor < intact && !s.Pruned() && r.store.Directory.Version() >= 9) {
+		if c.Added(floorGroup, floor < intact && !s.Pruned()) {
 			wire.Int(&c, &floor)
 		}
 		return c.Buffer()
 	}
-	isSqueezed := !small && r.store.Directory.Version() >= 9
+	isSqueezed := !small
 	if isSqueezed {
 		whole = r.store.squeezer.squeeze(whole)
 	}

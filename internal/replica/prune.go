@@ -82,7 +82,7 @@ func (s *Store) collectSessions(r *replica) error {
 	case r.shrinking.More:
 		return s.shrink(r, cutoff, checkpointed)
 	case r.wantedCutoff > cutoff.Position:
-		s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: r.wantedCutoff, Marked: s.Directory.Version() >= 9}))
+		s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: r.wantedCutoff, Marked: true}))
 	}
 	return nil
 }

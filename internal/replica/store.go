@@ -411,9 +411,6 @@ func (s *Store) Holdings(report *cluster.Report) {
 		case r.vouches(currentBlobs, &m.Partitions[r.number]):
 			report.Current.Add(r.number)
 		}
-		if s.Directory.Version() < horizonVersion && !report.Whole.Has(r.number) {
-			report.Shelved.Add(r.number)
-		}
 		if r.stranded() && r.tombstones.Whole() {
 			report.Stranded = append(report.Stranded, r.number)
 		}

@@ -136,9 +136,6 @@ func (r *ViewRequest) Arrival(latest readgate.Position) readgate.Position {
 // View returns a session's reads and a key's outcome. It fails with ErrGone if
 // the fence is too far back.
 func (s *Store) View(ctx context.Context, request ViewRequest) (*View, error) {
-	if s.Directory.Version() < 9 {
-		request.Known = 0
-	}
 	q := request.Room.newQuery()
 	*q = viewQuery{s.target(request.Session, request.AtLeast), request}
 	return ask[View](ctx, s, rpc.View, q)
@@ -238,7 +235,7 @@ func (q *viewQuery) answer(r *replica) (*View, error) {
 	} else if q.Arrival(v.At) < standing.revivedAt && !v.Pruned {
 		kept = false // the session then had reads that it has lost
 	}
-	if v.isShort = v.IsLong() && r.store.Directory.Version() >= 9; err == nil {
+	if v.isShort = v.IsLong(); err == nil {
 		v.Expired, err = key.used(standing)
 	}
 	switch {

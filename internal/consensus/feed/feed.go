@@ -65,7 +65,7 @@ func (p *Source) PushedFeed(tick func() time.Duration) *Feed {
 	f := &Feed{local: p}
 	if tick != nil {
 		f.pace = func() (every, leisure time.Duration) {
-			if f.leisurely && tick() > 0 && p.Directory.Version() >= 9 {
+			if f.leisurely && tick() > 0 {
 				leisure = timing.FeedLeisure
 			}
 			return pushEvery(tick(), len(f.groups)), leisure

@@ -50,7 +50,7 @@ func (s *stream) subscribe(source string, last *Stretch) {
 		leisure = 0
 	}
 	p := &pushed{
-		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, every, leisure, last.More && s.local.Directory.Version() >= 9},
+		subscription: subscription{s.request, rand.Uint64(), s.local.Self.Address, every, leisure, last.More},
 		source:       source, pushes: make(chan *Stretch, maxPushesWaiting), ended: make(chan rpc.Reply, 1),
 	}
 	p.After = last.Entries[len(last.Entries)-1].Index

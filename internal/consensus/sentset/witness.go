@@ -31,7 +31,7 @@ func (l *Announcer) tellWitnesses(own *event.SentSet) bool {
 		return false
 	}
 	lane, large := transport.Query, m.Large()
-	if l.Ticking() && l.directory.Version() >= 9 {
+	if l.Ticking() {
 		lane = transport.Quiet
 	} else if !large {
 		return false

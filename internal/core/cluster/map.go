@@ -196,11 +196,8 @@ func (m *Map) BodyHolders(partition int) []NodeID {
 	return append(slices.DeleteFunc(m.Custodians(partition), m.Partitions[partition].Holds), holders...)
 }
 
-// GivenUp reports whether replicas need not wait for a node's old versions while it is down. Version 8 takes a removal to say so.
-func (m *Map) GivenUp(id NodeID) bool {
-	n := m.Node(id)
-	return n.VersionsGivenUp || m.Version < 9 && n.WrittenOff != 0
-}
+// GivenUp reports whether replicas need not wait for a node's old versions while it is down.
+func (m *Map) GivenUp(id NodeID) bool { return m.Node(id).VersionsGivenUp }
 
 // LastHolder reports whether a node is one of those that are silent, and may have bodies that the others lack.
 func (m *Map) LastHolder(id NodeID, silent []NodeID) bool {

@@ -49,9 +49,6 @@ type Report struct {
 	Whole PartitionSet
 	// Current holds those that lack only old versions. It is empty before version 8, and Fields leaves it to the heartbeat to code.
 	Current PartitionSet
-	// Shelved is empty from version 9 on, and is coded like Current. Builds for version 8 put a partition in both Whole and Shelved if it does
-	// without old versions that an absent node may have. Later builds put in it all that are not whole, so that such a leader leaves a custodian.
-	Shelved PartitionSet
 	// Stranded lists those that lack only bodies which their sources have denied having.
 	Stranded []int
 	// WholeGroups lists the groups of which its disk has every bundle that the log names, from the cut up to that map at least.

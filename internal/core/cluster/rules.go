@@ -171,20 +171,6 @@ func parseSwitch(text string) (bool, error) {
 	return on, nil
 }
 
-// FirstOfVersion9 returns the name of a stored rule that version 8 does not know, or "".
-func (s Settings) FirstOfVersion9() string {
-	if s.Rules.Proxies.isList() {
-		return BehindHTTPProxy + "=LIST"
-	}
-	stored := s.Stored()
-	for _, r := range choosable[slices.IndexFunc(choosable, func(r rule) bool { return r.name == TrashRetention }):] {
-		if _, is := stored[r.name]; is {
-			return r.name
-		}
-	}
-	return ""
-}
-
 // Stored returns the rules that the cluster has stored.
 func (s Settings) Stored() Choices {
 	stored := Choices{}

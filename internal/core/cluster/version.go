@@ -6,7 +6,7 @@ type Version uint8
 
 // The versions that this build can speak.
 const (
-	OldestVersion Version = 8
+	OldestVersion Version = 9
 	NewestVersion Version = 10
 )
 

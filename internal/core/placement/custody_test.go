@@ -22,8 +22,7 @@ func TestCustodyEndsOnlyOnceEveryReplicaIsWholeAfterTheMove(t *testing.T) {
 		"only a lagging replica is whole":     {lackOldVersions, []cluster.NodeID{emptied, newcomer}, true},
 		"one lacks old versions":              {lackOldVersions, []cluster.NodeID{emptied}, true},
 		"one has not heard of the move's end": {func(r *cluster.Report) { r.Epoch-- }, []cluster.NodeID{lagging}, true},
-		"a replica of version 8 has shelved":  {func(r *cluster.Report) { r.Shelved.Add(0) }, []cluster.NodeID{emptied}, true},
-		"the newcomer has shelved":            {func(r *cluster.Report) { r.Shelved.Add(0) }, []cluster.NodeID{newcomer}, true},
+		"the newcomer lacks old versions":     {lackOldVersions, []cluster.NodeID{newcomer}, true},
 		"two have no room to become whole":    {lackRoom, []cluster.NodeID{lagging, emptied}, false},
 		"none has room":                       {lackRoom, []cluster.NodeID{lagging, emptied, newcomer}, true},
 	} {

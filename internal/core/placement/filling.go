@@ -18,17 +18,6 @@ func (p *plan) endsEarly(i int, to *member) bool {
 
 func (m *member) isStranded(i int) bool { return slices.Contains(m.stranded, i) }
 
-// unshelve takes a partition that a build for version 8 calls both whole and shelved for what it is: one that lacks old versions which no live node has.
-func (m *member) unshelve(shelved cluster.PartitionSet) {
-	for i := 0; i < cluster.MaxPartitions && shelved != (cluster.PartitionSet{}); i++ {
-		if shelved.Has(i) && m.whole.Has(i) {
-			m.whole.Remove(i)
-			m.current.Add(i)
-			m.stranded = append(slices.Clip(m.stranded), i)
-		}
-	}
-}
-
 func (p *plan) replacesGone(part *cluster.Partition) bool {
 	return part.Outgoing != cluster.NoNode && p.member(part.Outgoing).gone
 }

@@ -233,7 +233,6 @@ func (p *plan) observe(health map[cluster.NodeID]cluster.Health, goneAfter time.
 		m.full = r.Full
 		if !h.BehindCut { // or a move would give up a durable copy for one that is not
 			m.whole, m.current, m.saved = r.Whole, r.Current, r.Stored
-			m.unshelve(r.Shelved)
 		}
 		if !h.BehindCut || !m.reborn {
 			m.kept = r.Stored

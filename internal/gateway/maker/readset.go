@@ -15,7 +15,7 @@ const minBaselineReads = 32
 
 // MayDiffer reports whether an accept on some facts may log its read set as a difference, and so wants Stored.Baseline.
 func MayDiffer(in *judge.Intent, f *judge.Facts) bool {
-	return f.View.Len() >= minBaselineReads && f.Version >= 9 && in.ScopeUnder(f.Rules) == readgate.ScopeSession
+	return f.View.Len() >= minBaselineReads && in.ScopeUnder(f.Rules) == readgate.ScopeSession
 }
 
 // appendReadSet returns the body of a commit's event in the record, and the baseline for its session's next, which lacks At and Born if it is new.

@@ -71,7 +71,7 @@ func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings
 	if q.Shortlist.Nodes = slices.DeleteFunc(q.Shortlist.Nodes, func(s event.Server) bool { return s == self }); r.MayTakeBack(n.Session) {
 		q.Shortlist.add(self)
 	}
-	if r.directory.Version() < 9 || len(q.Shortlist.Nodes) >= r.nodes() {
+	if len(q.Shortlist.Nodes) >= r.nodes() {
 		q.Shortlist = Shortlist{}
 	}
 	return r.AskFor(ctx, q)

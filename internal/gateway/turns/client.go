@@ -98,13 +98,13 @@ func (c *Client) hotAmong(writes []readgate.Write) (hot []string) {
 }
 
 // MayHold reports whether AwaitRead would do anything about a session's read of a shard.
-// It would not unless the session has lost: here, or as the keeper has said. One of version 8 says nothing of that.
+// It would not unless the session has lost: here, or as the keeper has said.
 func (c *Client) MayHold(session, shard string) bool {
 	if !c.isHot(shard) {
 		return false
 	}
 	id := readgate.SessionID(session)
-	return c.streaks.reported(id) || c.losers.has(id) || c.directory.Version() < 9
+	return c.streaks.reported(id) || c.losers.has(id)
 }
 
 // MayHoldCommit reports whether AwaitCommit would do anything about some writes.

@@ -88,7 +88,7 @@ func (k *Keeper) review() {
 	defer k.schedule()
 	now := time.Now()
 	hot := k.queues.Review(now)
-	if len(k.queues.newcomers) > 0 && k.directory.Version() >= 9 {
+	if len(k.queues.newcomers) > 0 {
 		k.tellAll(rpc.Losers, &k.queues.newcomers)
 	}
 	if slices.Equal(hot, k.hot) && (len(hot) == 0 || now.Sub(k.announced) < announceEvery) ||

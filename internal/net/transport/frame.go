@@ -15,9 +15,9 @@ import (
 // A hello names the oldest version that its sender's build can speak. Each frame names its own version; see package rpc.
 const (
 	// WireVersion is what this build's hellos name. A node that still speaks an earlier version refuses them.
-	WireVersion = 8
+	WireVersion = 9
 	// OldestHello is what the hellos of the earliest build that can speak WireVersion name.
-	OldestHello = 7
+	OldestHello = 8
 )
 
 const (

@@ -98,9 +98,6 @@ func (s *Stager) newUpload(ctx context.Context, id blob.ID, data []byte) *upload
 
 // pack packs the blob of an upload that has not begun, if that is worthwhile.
 func (u *upload) pack() *upload {
-	if u.Directory.Version() < 9 {
-		return u
-	}
 	room, ok := packingRooms.Get().(*[]byte), false
 	if *room, ok = packed.Append((*room)[:0], u.blob.data); !ok {
 		packingRooms.Put(room)

@@ -120,9 +120,6 @@ func hasValue(claim any, wanted func(string) bool) bool {
 
 // Trust gives a valid grant to the JWTs that a valid trust is for. The issuer must answer now.
 func (s *Store) Trust(ctx context.Context, grant Grant, trust Trust) (Token, error) {
-	if s.Version != nil && s.Version() < 9 { // release 8 would drop the trust when it next wrote the table
-		return Token{}, cannot("The cluster can trust no issuer until its upgrade is finished: run readgate cluster upgrade finalize.")
-	}
 	set, err := fetchKeys(ctx, trust.Issuer, trust.CA)
 	if err != nil {
 		return Token{}, cannot("The issuer's keys could not be fetched, so nothing was changed: %.500s.", err)

@@ -31,13 +31,8 @@ func erase(o *routes, r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	// This also brings the node's version up to the cluster's.
 	if last, err := o.LastChanges(r.Context(), name, 1); err != nil || len(last) == 0 {
 		return nil, cmp.Or(err, errNoShard(name))
-	}
-	if o.Directory.Version() < readgate.PurgeVersion {
-		return nil, api.Problemf(readgate.PreconditionFailed,
-			"Nothing was changed, because no shard can be purged until the upgrade is finalized: upgrade every node, and run readgate cluster upgrade finalize.")
 	}
 	at, entries, err := o.trash().Erase(r.Context(), name, condition, func(ctx context.Context, writes []readgate.Write) (readgate.Position, error) {
 		return o.overwrite(ctx, authorOf(r, "rm"), writes)
@@ -55,7 +50,7 @@ func erase(o *routes, r *http.Request) (any, error) {
 // A version that was merely dropped from the history before some purge is treated alike.
 func hidePurged(ctx context.Context, o *routes, reads []Read) error {
 	isPart := func(r Read) bool { return r.Part != "" && !r.Listing && r.Read != 0 }
-	if !slices.ContainsFunc(reads, isPart) || o.Directory.Version() < readgate.PurgeVersion {
+	if !slices.ContainsFunc(reads, isPart) {
 		return nil
 	}
 	last, err := o.LastChanges(ctx, readgate.PurgesShard, 1)

@@ -61,7 +61,7 @@ func aboutNode(r *http.Request, command func(context.Context, cluster.NodeID) er
 		return api.Problemf(api.NotFound, "There is no node %d: take a number from /v1/cluster.", id)
 	case errors.Is(err, consensus.ErrNoMember), errors.Is(err, consensus.ErrNotPreferred):
 		return api.Problemf(api.BadRequest, "Node %d cannot have the lead: %v.", id, err)
-	case errors.Is(err, consensus.ErrNodeIsUp), errors.Is(err, consensus.ErrNotFinalized):
+	case errors.Is(err, consensus.ErrNodeIsUp):
 		return api.Problemf(api.BadRequest, "The versions of node %d were not given up: %v.", id, err)
 	}
 	return err

@@ -98,7 +98,7 @@ var thresholdEdits = []edit{
 	// In every other term, arrears are copied as soon as a partition has lost its majority, and again for every few entries.
 	{"readgate/internal/consensus", "> o.LogBytes+o.LogBytes/4\n}", `> o.simLongLog()
 } ; func (o *leaderState) simLongLog() int64 { for i := range o.current.Partitions {` +
-		` if o.term%2 == 0 && o.current.Version >= 9 && (o.current.Arrears != nil || o.lacksMajority(i)) { return 8 << 10 } }; return o.LogBytes + o.LogBytes/4 }`},
+		` if o.term%2 == 0 && (o.current.Arrears != nil || o.lacksMajority(i)) { return 8 << 10 } }; return o.LogBytes + o.LogBytes/4 }`},
 
 	// Any commit waits for replicas that lag.
 	{"readgate/internal/gateway", "minBulkWrites = 16", "minBulkWrites = 1"},

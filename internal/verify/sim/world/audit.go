@@ -111,7 +111,7 @@ func (w *world) auditDisks() {
 		for _, x := range conn.exchanges {
 			for _, write := range x.Writes {
 				latest[write.Shard] = max(latest[write.Shard], write.After.Bytes, 1)
-				if write.Delete && (x.s3 || w.version < 9) { // the deletes of version 8 are all kept
+				if write.Delete && x.s3 {
 					deletes[write.Shard]++
 				}
 			}

@@ -15,7 +15,7 @@ import (
 
 // auditHistory checks that every replica of a shard has each of its versions back to the horizon, and that they agree on where that is.
 func (w *world) auditHistory() {
-	if w.lostVersions && w.version >= 9 { // before which a peer may just have trimmed it
+	if w.lostVersions {
 		w.failf("a horizon has moved past lost versions, though most replicas always had their data")
 	}
 	seen := map[string][]readgate.Position{}
@@ -46,9 +46,7 @@ func (w *world) keepsHistory(shard string, seen []readgate.Position, changes []r
 			if !held {
 				return
 			}
-			if store.Directory.Version() >= 9 { // before which each replica has its own
-				horizons[horizon] = true
-			}
+			horizons[horizon] = true
 			promised := slices.DeleteFunc(slices.Clone(seen), func(version readgate.Position) bool { return version < horizon })
 			for _, change := range changes {
 				if promised = append(promised, change.Version); change.Version <= horizon {

@@ -47,14 +47,12 @@ type merges struct {
 }
 
 func (w *world) declareShards() {
-	if w.version >= 9 {
-		w.config.Rules[cluster.Merge] = declaredLog + "=log\n" + declaredList + "=list\n" + declaredBudget + "=numbers:1%"
-		w.config.Rules[cluster.MergeID] = declaredList + "=T[0-9]+"
-		w.config.Rules[cluster.Deal] = pick("", declaredList+"=[ ]=>[offered *]")
-	}
+	w.config.Rules[cluster.Merge] = declaredLog + "=log\n" + declaredList + "=list\n" + declaredBudget + "=numbers:1%"
+	w.config.Rules[cluster.MergeID] = declaredList + "=T[0-9]+"
+	w.config.Rules[cluster.Deal] = pick("", declaredList+"=[ ]=>[offered *]")
 }
 
-// header tells the checker of those declarations. Before version 9 nobody uses the shards.
+// header tells the checker of those declarations.
 func (w *world) header() history.Header {
 	return history.Header{Scope: w.scope, Declared: []history.Declared{
 		{Prefix: declaredLog, Kind: history.DeclaredLog},
@@ -64,7 +62,7 @@ func (w *world) header() history.Header {
 }
 
 func (w *world) runMergers() {
-	if w.version < 9 || chance(0.3) {
+	if chance(0.3) {
 		return
 	}
 	filler := strings.Repeat("# A note that makes the shard large enough for deltas\n", pick(0, 30))

@@ -3,7 +3,6 @@ package world
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -38,7 +37,7 @@ func force(ctx context.Context, n *node.Node, writes []readgate.Write) (readgate
 func (w *world) runPurger() {
 	const most = 3
 	for ; !w.stopping && len(w.leaks) < most; time.Sleep(spread(time.Second, 10*time.Second)) {
-		if h := pick(w.hosts...); h.ready() && h.status().Version >= readgate.PurgeVersion {
+		if h := pick(w.hosts...); h.ready() {
 			l := &leak{shard: readgate.SystemShard(w.unique("leak/"))}
 			w.leaks = append(w.leaks, l)
 			w.fill(l)
@@ -110,13 +109,11 @@ func (w *world) purge(l *leak) {
 	for _, version := range l.versions {
 		peek(witness, version)
 	}
-	err := errors.New("the node is not at version 9 yet")
+	var err error
 	if !pick(hosts...).call(time.Minute, func(ctx context.Context, n *node.Node) {
-		if n.Gateway().Directory.Version() >= readgate.PurgeVersion {
-			_, _, err = trashcan.Can{Gateway: n.Gateway()}.Erase(ctx, l.shard, nil, func(ctx context.Context, writes []readgate.Write) (readgate.Position, error) {
-				return force(ctx, n, writes)
-			})
-		}
+		_, _, err = trashcan.Can{Gateway: n.Gateway()}.Erase(ctx, l.shard, nil, func(ctx context.Context, writes []readgate.Write) (readgate.Position, error) {
+			return force(ctx, n, writes)
+		})
 	}) || err != nil {
 		return
 	}

@@ -81,7 +81,7 @@ func newScenario() scenario {
 	}
 	s.config.AgelessHistoryBytes, s.config.HistoryRetention = pick[int64](1, 16<<10), pick(0, 4*time.Second, 10*time.Second)
 	s.drawLayout()
-	s.version = pick(cluster.OldestVersion, cluster.NewestVersion-1, cluster.NewestVersion, cluster.NewestVersion, cluster.NewestVersion)
+	s.version = pick(cluster.OldestVersion, cluster.OldestVersion, cluster.NewestVersion, cluster.NewestVersion, cluster.NewestVersion)
 	if s.scope == readgate.ScopeCommit {
 		s.config.Rules[cluster.ReadScope] = "commit"
 	}

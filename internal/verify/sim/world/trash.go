@@ -95,22 +95,17 @@ func (w *world) auditTrash() {
 	}
 }
 
-// expireTrash shortens the retention, if the cluster's version allows that, and waits until the trash has emptied by itself.
+// expireTrash shortens the retention, and waits until the trash has emptied by itself.
 func (w *world) expireTrash() {
-	allowed := false
 	w.withTrash(func(ctx context.Context, n *node.Node, _ trashcan.Can) (err error) {
-		if allowed = n.Gateway().Directory.Version() >= 9; allowed {
-			for i := 0; i < 2 && err == nil; i++ { // the second affirms it
-				_, err = n.Choose(ctx, cluster.Choices{cluster.TrashRetention: "2s"})
-			}
+		for i := 0; i < 2 && err == nil; i++ { // the second affirms it
+			_, err = n.Choose(ctx, cluster.Choices{cluster.TrashRetention: "2s"})
 		}
 		return err
 	})
-	if allowed {
-		w.await("the trash to expire", func() bool {
-			time.Sleep(time.Second)
-			return len(w.listTrash()) == 0
-		})
-		w.reach("trash expired")
-	}
+	w.await("the trash to expire", func() bool {
+		time.Sleep(time.Second)
+		return len(w.listTrash()) == 0
+	})
+	w.reach("trash expired")
 }

@@ -71,7 +71,7 @@ func (u *unseeing) cancelFetch() {
 
 // cancelAfterFork hands the session's reads to a child, cancels the last of them, and has the child commit.
 func (u *unseeing) cancelAfterFork() {
-	if u.scope != readgate.ScopeSession || u.version < 9 {
+	if u.scope != readgate.ScopeSession {
 		return
 	}
 	fetch := u.send(readCall("call", u.fetched))
@@ -105,7 +105,7 @@ func (u *unseeing) putWhileLost() {
 	u.put(u.target)
 	conn.Close()
 	u.giveUp(conn, x)
-	x.Unseen = u.faults == nil && u.version >= 9 // a fault may lose the news
+	x.Unseen = u.faults == nil // a fault may lose the news
 }
 
 // putBehindFetch pipelines the commit. Rule 11 then has no window.
