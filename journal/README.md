@@ -57,7 +57,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | Faults | [restarts](restarts.md), [old-disks](old-disks.md) | When may a restarted node vote? The second replaces part of the first. |
 | | [no-witness](no-witness.md) | Should a service outside the cluster keep the members' notes? |
 | | [vote-requests](vote-requests.md) | When may a candidate ask for votes? |
-| | [version 9](version-9.md) | How does a build stop speaking the oldest version, and still serve beside the last release? |
+| | [version 9](version-9.md), [version 10](version-10.md) | How does a build stop speaking the oldest version, and still serve beside the last release? |
 | | [the fixes of release 10](fixes-of-release-10.md) | What did they cost together, and how many did independent tests break? |
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
 | | [containers](containers.md) | How do pods enrol, found a cluster, return, and find each other behind stale names? |
@@ -171,7 +171,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [earlier-forms](earlier-forms.md) | Do the loosened tests pass in their earlier forms, and how often are the checker's excuses needed? |
 | | [checks-that-fail](checks-that-fail.md) | How does a test of an open bug stop depending on chance, and how are the checker's excuses counted? |
 | | [strictness](strictness.md) | Are the tests that were changed with the fixes as strict as they were? |
-| | [simulation](simulation.md), [simulated-connections](simulated-connections.md), [races](races.md), [register-on-processes](register-on-processes.md), [register-fixes-retested](register-fixes-retested.md), [clients-at-the-limits](clients-at-the-limits.md), [proxies-tokens-and-stopz](proxies-tokens-and-stopz.md), [full-disks-retested](full-disks-retested.md), [bounds-retested](bounds-retested.md), [leaders-and-changed-tests](leaders-and-changed-tests.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
+| | [simulation](simulation.md), [seeds-of-release-10](seeds-of-release-10.md), [simulated-connections](simulated-connections.md), [races](races.md), [register-on-processes](register-on-processes.md), [register-fixes-retested](register-fixes-retested.md), [clients-at-the-limits](clients-at-the-limits.md), [proxies-tokens-and-stopz](proxies-tokens-and-stopz.md), [full-disks-retested](full-disks-retested.md), [bounds-retested](bounds-retested.md), [leaders-and-changed-tests](leaders-and-changed-tests.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
 
 ## Words that have changed
 
