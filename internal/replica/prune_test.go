@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,6 +18,7 @@ import (
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/core/session"
 	"readgate/internal/net/rpc"
 	"readgate/internal/net/wire"
@@ -28,6 +30,14 @@ import (
 type loneStore struct {
 	*Store
 	t rapid.TB
+}
+
+// A willingLog places every operation, and delivers none.
+type willingLog struct{ *submit.Client }
+
+func (willingLog) Submit(context.Context, *sequencer.Op, func() bool) (answer submit.Answer, _ error) {
+	answer.Status = sequencer.Placed
+	return answer, nil
 }
 
 // newLoneStore returns a store of one partition, with very little memory.
@@ -43,7 +53,7 @@ func newStoreOf(t rapid.TB, partitions int, budgets Budgets) *loneStore {
 	}
 	cfg := Config{
 		Env:       pebbledb.Env{FS: vfs.NewMem(), Dir: "/", Logger: slog.New(slog.DiscardHandler), Fatal: func(err error) { t.Error(err) }},
-		Directory: cluster.NewDirectory(time.Now), RPC: rpc.New("", nil), Sequencer: new(submit.Client),
+		Directory: cluster.NewDirectory(time.Now), RPC: rpc.New("", nil), Sequencer: willingLog{new(submit.Client)},
 		Budgets: budgets,
 	}
 	cfg.Directory.Learn(cluster.Stamp{}, genesis)

@@ -43,6 +43,7 @@ import (
 	"readgate/internal/consensus"
 	"readgate/internal/consensus/submit"
 	"readgate/internal/core/cluster"
+	"readgate/internal/core/sequencer"
 	"readgate/internal/net/rpc"
 	"readgate/internal/replica/recovery"
 	"readgate/internal/replica/route"
@@ -54,6 +55,13 @@ import (
 	"readgate/internal/storage/tombstone"
 )
 
+// A Sequencer puts a store's own events in the log. A *submit.Client is one.
+type Sequencer interface {
+	Submit(ctx context.Context, op *sequencer.Op, unwanted func() bool) (submit.Answer, error)
+	Post(op *sequencer.Op)
+	Tick() time.Duration
+}
+
 // Config is what a Store needs.
 type Config struct {
 	Self      cluster.Node
@@ -61,7 +69,7 @@ type Config struct {
 	RPC       *rpc.Endpoint
 	Directory *cluster.Directory
 	Peer      *consensus.Peer
-	Sequencer *submit.Client
+	Sequencer Sequencer
 	Bodies    *arena.Arena // see bodies.go
 	Budgets
 }

@@ -48,7 +48,7 @@ func (h *host) readLog() namedBundles {
 		if leader.Node != h.id || len(m.Groups) == 0 {
 			return
 		}
-		if _, err := store.Sequencer.Barrier(ctx); err != nil { // its log now has any cut that a holder has heard of
+		if _, err := n.Gateway().Sequencer.Barrier(ctx); err != nil { // its log now has any cut that a holder has heard of
 			return
 		}
 		var groups []cluster.GroupID
