@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"cmp"
-
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/core/event"
@@ -70,8 +68,7 @@ type shrinking struct {
 // That is left until just after a checkpoint, so that the cutoffs of a node's partitions do not all come at once.
 func (s *Store) collectSessions(r *replica) error {
 	var cutoff cluster.Stamp
-	var checkpointed int
-	if r.with(func() { cutoff, checkpointed = r.cutoff, r.checkpointed }) != nil {
+	if r.with(func() { cutoff = r.cutoff }) != nil {
 		return nil
 	}
 	if !r.shrinking.More && r.shrinking.cutoff != cutoff {
@@ -80,7 +77,7 @@ func (s *Store) collectSessions(r *replica) error {
 	r.shrinking.morePages = r.dropSessionPages()
 	switch {
 	case r.shrinking.More:
-		return s.shrink(r, cutoff, checkpointed)
+		return s.shrink(r, cutoff)
 	case r.wantedCutoff > cutoff.Position:
 		s.Sequencer.Post(opFor(r.number, event.KindPrune, &event.Prune{Idle: r.wantedCutoff, Marked: true}))
 	}
@@ -114,22 +111,15 @@ func (s *Store) planPruning() error {
 	return err
 }
 
-// shrink takes the next step of a pass. It reads without the lock, so it gives up
-// if the replica has had more checkpoints by then: one may have saved a later state.
-func (s *Store) shrink(r *replica, cutoff cluster.Stamp, checkpointed int) error {
+// shrink takes the next step of a pass. It finds the sessions without the lock, and so takes only
+// their IDs from the last checkpoint: any of them may have been saved again since.
+func (s *Store) shrink(r *replica, cutoff cluster.Stamp) error {
 	idle, end, err := s.idleSessions(r, cutoff)
 	if err != nil {
 		return err
 	}
-	for i := range idle {
-		if r.lock() != nil {
-			return nil
-		}
-		current := r.checkpointed == checkpointed
-		if current {
-			r.saveSession(idle[i].id, cmp.Or(r.cachedSession(idle[i].id), &idle[i].cachedSession))
-		}
-		if r.unlock() != nil || !current {
+	for _, id := range idle {
+		if r.with(func() { saveAgain(r, id) }) != nil {
 			return nil
 		}
 	}
@@ -137,28 +127,27 @@ func (s *Store) shrink(r *replica, cutoff cluster.Stamp, checkpointed int) error
 	return nil
 }
 
-type idleSession struct {
-	id readgate.ID
-	cachedSession
+// saveAgain saves a session as the cutoff leaves it, unless it has no record.
+func saveAgain(r *replica, id readgate.ID) {
+	s := r.cachedSession(id)
+	if s == nil {
+		if s = new(cachedSession); !r.readRecord(id, s) {
+			return
+		}
+	}
+	r.saveSession(id, s)
 }
 
 // idleSessions returns the pass's next sessions that a cutoff covers, as the last checkpoint has them.
-func (s *Store) idleSessions(r *replica, cutoff cluster.Stamp) (idle []idleSession, end PageEnd, err error) {
-	var bad error
+func (s *Store) idleSessions(r *replica, cutoff cluster.Stamp) (idle []readgate.ID, end PageEnd, err error) {
 	err = pebbledb.Scan(s.db, r.key(sessions, r.shrinking.Next[:]...), r.key(sessions+1), func(key, value []byte) bool {
 		id := readgate.ID(key[2:])
 		if len(idle) == maxShrunk {
 			end = PageEnd{More: true, Next: id}
 		} else if session.ActiveOf(value).Position <= cutoff.Position {
-			idle = append(idle, idleSession{id: id})
-			stored := &idle[len(idle)-1]
-			bad = stored.read(value, inTable)
-			stored.Prune(cutoff.Position) // which frees its reads
+			idle = append(idle, id)
 		}
-		return bad == nil && !end.More
+		return !end.More
 	})
-	if bad != nil {
-		err = pebbledb.Damaged(bad)
-	}
 	return idle, end, err
 }

@@ -324,21 +324,40 @@ func TestPagesOfPrunedSessionsAreDroppedAFewAtATime(t *testing.T) {
 	}
 }
 
-func TestShrinkingYieldsToALaterCheckpoint(t *testing.T) {
-	s := newLoneStore(t)
-	defer func() { s.must(s.Close()) }()
-	r, h := s.replica(), event.Header{Stamp: cluster.Stamp{Position: 1}, MaxReads: 100}
-	s.happen(&h, event.New(event.KindRead, readgate.SessionID("agent"), readOf("a", 1)))
-	s.save()
-	s.moveToTable()
-	h.Position, h.Time = 2, 2*timing.CommitLifetime
-	s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1}))
-	if s.must(s.shrink(r, r.cutoff, r.checkpointed-1)); s.Usage().SessionBytes == 0 {
-		t.Error("it wrote what it had read before the last checkpoint")
+// A pass finds its sessions in the last checkpoint, and they may have been saved again since.
+func TestShrinkingGoesByASessionsLatestRecord(t *testing.T) {
+	id := readgate.SessionID("agent")
+	for name, meanwhile := range map[string]func(*loneStore){
+		"an earlier pass has shrunk it": func(s *loneStore) { s.must(shrinkNow(s)) },
+		"a redaction has rewritten it": func(s *loneStore) {
+			s.must(s.replica().with(func() { redactor{replica: s.replica()}.rewriteSession(id, anyQuote) }))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newLoneStore(t) // which stores every session in parts
+			defer func() { s.must(s.Close()) }()
+			h := event.Header{Stamp: cluster.Stamp{Position: 1}, MaxReads: 100}
+			s.happen(&h, event.New(event.KindRead, id, readOf("a", 1)))
+			s.save()
+			h.Position, h.Time = 2, 2*summaryAge+2*timing.CommitLifetime
+			s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{}))
+			s.moveToTable()
+			h.Position = 3
+			s.happen(&h, event.New(event.KindPrune, readgate.ID{}, &event.Prune{Idle: 1}))
+			meanwhile(s)
+			s.must(shrinkNow(s))
+			s.checkpoint(s.replica())
+			if records, _ := s.stored(); records != 0 || s.Usage().SessionBytes != 0 || !s.view(id, false).Pruned {
+				t.Errorf("%d records are left, %d bytes are counted, and the view is %+v", records, s.Usage().SessionBytes, s.view(id, false))
+			}
+		})
 	}
-	if s.must(s.shrink(r, r.cutoff, r.checkpointed)); s.Usage().SessionBytes != 0 {
-		t.Error("it did not shrink the session")
-	}
+}
+
+func shrinkNow(s *loneStore) error {
+	r := s.replica()
+	r.shrinking = shrinking{}
+	return s.shrink(r, r.cutoff)
 }
 
 // Up to format 3 an event pruned one session. A replica that applied it before the upgrade

@@ -107,7 +107,7 @@ func (r redactor) rewriteSession(id readgate.ID, isDue quoteFilter) []string {
 		s.parts.rewrite = true
 	}
 	if s.place != nowhere {
-		*r.sessions.put(id) = s // whoever has read its record from the last checkpoint looks here first
+		*r.sessions.put(id) = s
 		r.saveSession(id, s)
 	}
 	r.keepOrUnload(id, s)

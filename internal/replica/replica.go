@@ -32,33 +32,32 @@ type replica struct {
 	progress atomic.Pointer[progress]
 
 	// What nearly every use needs comes first, so that it shares few cache lines.
-	mu           sync.Mutex
-	batch        *pebble.Batch // nil once the replica has been dropped
-	err          error         // the first failure of the disk; the node is stopping
-	heads        index[head]
-	linkBytes    int    // in heads
-	storedHeads  bitmap // of those in the database, so that a create need not look there. None is ever deleted
-	dirtyHeads   []readgate.ID
-	fresh        writes // those after the batch's
-	sessions     index[*cachedSession]
-	loadedBytes  int64         // of sessions that have been read since the last checkpoint: see loaded.go
-	keptBytes    int64         // of those that it kept then
-	stored       filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
-	cutoff       cluster.Stamp // see prune.go
-	gaps         gaps
-	horizon      cluster.Stamp // see horizon.go
-	trimmed      trimmed       // never past the horizon
-	pages        pages
-	at           checkpoint // its index and stamp are those of the last one
-	checkpointed int        // times, in this incarnation
-	scratch      scratch
-	nameLog      nameLog
-	sortedNames  sortedNames
-	tallies      []*folderTally
-	lineage      lineage
-	folders      [16]*recentFolder // by their IDs
-	missing      [stages]shortfall // see missing.go
-	lostTo       readgate.Position // the end of the latest old version that no node has
+	mu          sync.Mutex
+	batch       *pebble.Batch // nil once the replica has been dropped
+	err         error         // the first failure of the disk; the node is stopping
+	heads       index[head]
+	linkBytes   int    // in heads
+	storedHeads bitmap // of those in the database, so that a create need not look there. None is ever deleted
+	dirtyHeads  []readgate.ID
+	fresh       writes // those after the batch's
+	sessions    index[*cachedSession]
+	loadedBytes int64         // of sessions that have been read since the last checkpoint: see loaded.go
+	keptBytes   int64         // of those that it kept then
+	stored      filter        // of the sessions and outcomes in their tables, and of sessions' decisions since
+	cutoff      cluster.Stamp // see prune.go
+	gaps        gaps
+	horizon     cluster.Stamp // see horizon.go
+	trimmed     trimmed       // never past the horizon
+	pages       pages
+	at          checkpoint // its index and stamp are those of the last one
+	scratch     scratch
+	nameLog     nameLog
+	sortedNames sortedNames
+	tallies     []*folderTally
+	lineage     lineage
+	folders     [16]*recentFolder // by their IDs
+	missing     [stages]shortfall // see missing.go
+	lostTo      readgate.Position // the end of the latest old version that no node has
 
 	allKeysListed   bool // see usedkeys.go
 	revivals        revivals
@@ -308,7 +307,6 @@ func (r *replica) checkpoint() (index uint64, err error) {
 			}
 			r.emptyBatch()
 			index = r.at.index
-			r.checkpointed++
 			r.evictSessions()
 			r.evictHeads()
 			r.untidy.Store(true)
