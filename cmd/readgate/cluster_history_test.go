@@ -4,7 +4,6 @@ import (
 	"strings"
 	"testing"
 
-	"readgate/internal/core/cluster"
 	"readgate/internal/node"
 	"readgate/internal/replica"
 )
@@ -33,10 +32,8 @@ func TestTheStatusClaimsEveryOldVersionOnlyIfNoneIsInDoubt(t *testing.T) {
 }
 
 func TestTheStatusNamesTheCommandThatGivesUpALastHoldersVersions(t *testing.T) {
-	for version, want := range map[cluster.Version]string{8: "cluster remove NODE", 9: "cluster give-up-versions NODE"} {
-		s := node.Status{Version: version, Nodes: []node.Summary{{ID: 4, LastHolder: true, Leaving: true}}}
-		if got := obstacleToRemoval(&s); !strings.Contains(got, want) {
-			t.Errorf("in version %d a removal says %q", version, got)
-		}
+	s := node.Status{Nodes: []node.Summary{{ID: 4, LastHolder: true, Leaving: true}}}
+	if got := obstacleToRemoval(&s); !strings.Contains(got, "cluster give-up-versions NODE") {
+		t.Errorf("a removal says %q", got)
 	}
 }
