@@ -154,7 +154,7 @@ func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Su
 	if err != nil {
 		return nil, err
 	}
-	claim, base := &merge.Claim{Own: own}, s.MergeBase()
+	claim, base := &merge.Claim{Own: own, ByLine: merge.SaysLines(s.Name)}, s.MergeBase()
 	for i := range s.Reads {
 		r := &s.Reads[i]
 		if r.Holding == nil {
@@ -180,6 +180,7 @@ func (c *comparer) recall(ctx context.Context, d *merge.Declaration, s *judge.Su
 // addPut gives a claim its write, and returns the texts that the session had before the write's base.
 func (c *comparer) addPut(ctx context.Context, claim *merge.Claim, s *judge.Subject, w *write) (texts []*merge.Text, _ error) {
 	d := claim.Base.Declaration
+	claim.ByLine = claim.ByLine || merge.SaysLines(w.asked.ContentType)
 	if c.Facts.Version >= 10 && mayHaveLaterText(s) { // before that, a HEAD would count as one
 		return nil, errTwoBases
 	} else if err := w.parse(d, claim.Base); err != nil {

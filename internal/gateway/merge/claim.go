@@ -20,6 +20,8 @@ type Claim struct {
 	// Sent is the PUT, or nil. Base, which is among the reads, is the latest text that the session has been sent or has written.
 	// Before is the one that it had until a fetch showed it something new, or nil.
 	Sent, Base, Before *Text
+	// ByLine is set if the shard is JSON Lines. With only one line, that looks like an object whose members are the entries.
+	ByLine bool
 
 	change *Change // from Base to Sent
 	script *script // the same, for a list
@@ -79,6 +81,8 @@ func (c *Claim) Holds(current *Text) error {
 	switch {
 	case c.Own.lost, c.Sent == nil && current.isList() && !c.Own.narrow:
 		return ErrMoved
+	case c.ByLine && current.Kind == List && current.parsed().isObject && slices.ContainsFunc(c.Reads, current.differs):
+		return ErrMoved
 	case c.Sent == nil || c.appends():
 	case anyTooLarge(c.Sent, c.Base, current):
 		return errTooLarge
@@ -97,7 +101,7 @@ func (c *Claim) Holds(current *Text) error {
 
 // MayHold reports whether some commit could pass at a current text. That of a session which has only read a list would be a merge into it.
 func (c *Claim) MayHold(current *Text) bool {
-	lenient := Claim{Reads: c.Reads, Own: c.Own}
+	lenient := Claim{Reads: c.Reads, Own: c.Own, ByLine: c.ByLine}
 	lenient.Own.narrow = true
 	return lenient.Holds(current) == nil
 }

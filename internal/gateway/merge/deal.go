@@ -46,6 +46,8 @@ func newDeal(spelled string) *Deal {
 // tagOf returns the tag that ties a mark to its entry.
 func tagOf(key uint64) string { return fmt.Sprintf("%04x", key&0xffff) }
 
+const tagBytes = 4
+
 var tagLike = regexp.MustCompile(`^[0-9a-f]{4}$`)
 
 // openAt returns where a text first has the mark of an open entry, or -1. Part of a longer word is no mark.
@@ -267,8 +269,41 @@ func (d *Deal) Refusal() Refusal {
 }
 
 // Unmarked takes the marks of offers out of a PUT. It leaves the entries that its base, which may be nil, has just so.
-// It also returns a Refusal if a mark is on another entry than its own, as when a model imitates one, or has come to lie in the frame.
+// It also returns a Refusal if a mark is on another entry than its own, as when a model imitates one, has come to lie in the frame, or is spelled otherwise.
 func (t *Text) Unmarked(base *Text) (*Text, error) {
+	plain, err := t.withoutMarks(base)
+	if err == nil && t.Deal != nil && base != nil && plain.hasStrayTag(base) {
+		err = t.Deal.Refusal()
+	}
+	return plain, err
+}
+
+// hasStrayTag reports whether an open entry of a base has gone, and a new one has its tag, which the base has nowhere.
+// A tool may have changed any other part of a mark, by escapes, quotes or padding.
+func (t *Text) hasStrayTag(base *Text) bool {
+	gone := map[string]bool{}
+	for s := range base.beyond(t) {
+		if base.isOpen(s) {
+			gone[tagOf(s.key)] = true
+		}
+	}
+	if len(gone) == 0 {
+		return false
+	}
+	for s := range t.beyond(base) {
+		for text := t.textOf(s); len(text) >= tagBytes; text = text[1:] {
+			if tag := text[:tagBytes]; gone[string(tag)] {
+				if !bytes.Contains(base.content, tag) {
+					return true
+				}
+				delete(gone, string(tag))
+			}
+		}
+	}
+	return false
+}
+
+func (t *Text) withoutMarks(base *Text) (*Text, error) {
 	if !t.HasMarks(t.content) {
 		return t, nil
 	}

@@ -3,12 +3,18 @@ package merge
 import (
 	"bytes"
 	"encoding/binary"
+	"regexp"
 	"slices"
 	"strconv"
 
 	"github.com/goccy/go-json/jsontext"
 	"github.com/zeebo/xxh3"
 )
+
+var linesLabel = regexp.MustCompile(`(?i)[./-](?:jsonl|ndjson|jsonlines)\s*(?:;|$)`)
+
+// SaysLines reports whether a shard's name or content type is one of JSON Lines.
+func SaysLines(label string) bool { return linesLabel.MatchString(label) }
 
 // A jsonParser finds the entries of a text that is known to be valid JSON, so none of its reads can fail.
 type jsonParser struct {
@@ -105,6 +111,8 @@ func (p *jsonParser) numbers(under uint64) {
 				s.key = mix(name, stampSeed)
 			} else if value, err := strconv.ParseInt(string(digits), 10, maxIntegerBits); err == nil {
 				s = span{key: name, member: name, value: value, digits: p.top + int(p.decoder.InputOffset()) - len(digits)}
+			} else {
+				p.noteFixed(string(digits))
 			}
 			p.add(s)
 		default:
@@ -112,6 +120,11 @@ func (p *jsonParser) numbers(under uint64) {
 		}
 	}
 	p.bracket(under)
+}
+
+func (p *jsonParser) noteFixed(number string) {
+	value, _ := strconv.ParseFloat(number, 64) // one that is out of range is infinite
+	p.fixed = append(p.fixed, value)
 }
 
 // endsStamp reports whether the token that was last read is a stamp's value.
@@ -127,6 +140,9 @@ func (p *jsonParser) value() uint64 {
 	if p.endsStamp() {
 		return stampSeed
 	} else if kind != '{' && kind != '[' {
+		if kind == '0' && p.Kind == Numbers {
+			p.noteFixed(token.String())
+		}
 		return xxh3.HashStringSeed(token.String(), hash)
 	}
 	for p.more() {

@@ -410,3 +410,13 @@ func TestTooLargeAChangeIsNotLookedInto(t *testing.T) {
 		t.Errorf("a merge after it gave %.80q", got)
 	}
 }
+
+func TestASumPassesNoNumberOfTheFrame(t *testing.T) {
+	for _, limit := range []string{`[10000]`, `[{"most":10000}]`, `10000.0`, `1e4`} {
+		spent := func(n string) string { return `{"limit":` + limit + `,"spent":` + n + `}` }
+		cases{
+			"past " + limit:  {numbers, spent("9950"), spent("10000"), spent("9990"), "refused: a number"},
+			"up to " + limit: {numbers, spent("9950"), spent("9960"), spent("9990"), spent("10000")},
+		}.check(t)
+	}
+}

@@ -48,9 +48,9 @@ func (p *plan) addDifferences(base, sent *Text, change Change) error {
 		step := wanted[s.key] - was[s.key]
 		if step == 0 {
 			continue
-		} else if len(p.rewritten)*len(was) > maxComparedIntegers {
+		} else if len(p.rewritten)*(len(was)+len(base.fixed)) > maxComparedIntegers {
 			return errTooMany
-		} else if !base.near(wanted[s.key], s.value+step) || sumCrosses(s.key, was, wanted, now) {
+		} else if !base.near(wanted[s.key], s.value+step) || sumCrosses(s.key, was, wanted, now, base.fixed) {
 			return errOverdrawn
 		}
 		p.rewritten[i] = strconv.AppendInt(slices.Clip(p.current.content[s.start:s.digits]), s.value+step, 10)
@@ -61,18 +61,24 @@ func (p *plan) addDifferences(base, sent *Text, change Change) error {
 // maxComparedIntegers bounds the pairs that one merge gives to sumCrosses.
 const maxComparedIntegers = 1 << 20
 
-// sumCrosses reports whether the sum would take an integer past another, which may be its limit, though no writer has taken it there.
-func sumCrosses(key uint64, was, wanted, now map[uint64]int64) bool {
+// sumCrosses reports whether the sum would take an integer past another number, which may be its limit, though no writer has taken it there.
+func sumCrosses(key uint64, was, wanted, now map[uint64]int64, fixed []float64) bool {
 	for other := range was {
-		before, mine, theirs := was[other]-was[key], wanted[other]-wanted[key], now[other]-now[key]
-		if before < 0 {
-			before, mine, theirs = -before, -mine, -theirs
-		}
-		if before > 0 && mine >= 0 && theirs >= 0 && mine+theirs-before < 0 {
+		if closesGap(was[other]-was[key], wanted[other]-wanted[key], now[other]-now[key]) {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(fixed, func(n float64) bool {
+		return closesGap(n-float64(was[key]), n-float64(wanted[key]), n-float64(now[key]))
+	})
+}
+
+// closesGap reports whether two changes of a gap turn its sign together, and neither does alone.
+func closesGap[N int64 | float64](before, mine, theirs N) bool {
+	if before < 0 {
+		before, mine, theirs = -before, -mine, -theirs
+	}
+	return before > 0 && mine >= 0 && theirs >= 0 && mine+theirs-before < 0
 }
 
 // changesUnsettled reports whether a PUT changes an integer that has another value in some other text than in its base.

@@ -23,9 +23,10 @@ type Text struct {
 	headings []heading // of lines
 	isObject bool      // of JSON, whose members have no order
 	stamps   []stamp
-	like     *Text // see Following
-	items    int   // its lines, or what measureJSON counts
-	tooLarge bool  // so it is unfit
+	fixed    []float64 // the numbers of the frame, under Numbers
+	like     *Text     // see Following
+	items    int       // its lines, or what measureJSON counts
+	tooLarge bool      // so it is unfit
 
 	longIDs  sync.Map // by the start of their span
 	weighing sync.Once
@@ -109,6 +110,9 @@ func isText(content []byte) bool { return utf8.Valid(content) && bytes.IndexByte
 func (t *Text) sameFormat(other *Text) bool {
 	return t.parsed().format != unfit && t.format == other.parsed().format
 }
+
+// differs reports whether another text has other bytes.
+func (t *Text) differs(other *Text) bool { return !bytes.Equal(t.content, other.content) }
 
 // extends reports whether the text is another's very bytes, with whole lines after them. It needs no parsing.
 func (t *Text) extends(other *Text) bool {

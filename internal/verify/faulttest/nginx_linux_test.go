@@ -38,7 +38,7 @@ func (c *cluster) startNginxIn(dir string, upstreams ...string) *proxy {
 	}
 	shipped, err := os.ReadFile("../../../packaging/proxies/nginx.conf")
 	must(c.t, err)
-	text := "daemon off; master_process off; pid pid; error_log errors warn; events {} http { access_log off;\n"
+	text := "daemon off; master_process off; pid pid; error_log errors warn; events {} http { access_log off; gzip on; gzip_types *;\n"
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		text += fmt.Sprintf("%s_temp_path %[1]s;\n", kind)
 	}
@@ -164,6 +164,19 @@ func TestNginxWeakensOnlyItsOwnConnections(t *testing.T) {
 		t.Fatalf("the fetch got %d %s", a.status, a.body)
 	}
 	c.expect(http.StatusOK, 2, "PUT", plan, "3", "spend 300")
+}
+
+func TestNginxCompressesNothing(t *testing.T) {
+	c := clusterFor(t, nginx, "--behind-http-proxy")
+	p := c.startNginx(c.nodes[0].URL)
+	const page = "/s/ann/v1/shards/page"
+	c.expect(http.StatusOK, 0, "PUT", page, "1", strings.Repeat("<p>text</p>", 100))
+	answer, err := p.client.Get("http://" + p.address + page) // which asks for gzip
+	must(t, err)
+	defer answer.Body.Close()
+	if answer.StatusCode != http.StatusOK || answer.Uncompressed || strings.HasPrefix(answer.Header.Get("ETag"), "W/") {
+		t.Errorf("the answer is %s, with %v", answer.Status, answer.Header)
+	}
 }
 
 func TestNginxShowsANodeAnUploadThatBreaksOff(t *testing.T) {
