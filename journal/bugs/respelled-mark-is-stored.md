@@ -8,10 +8,10 @@ Status: fixed.
 
 **Cause.** Marks were found by a pattern on the raw bytes. A PUT that the pattern missed counted as having none.
 
-**Fix.** A check that does not go by the spelling follows. If an open entry has gone from the PUT, and a new entry has its tag, which the base has nowhere, the PUT gets 422. The message says what to write in its place.
+**Fix.** A check that does not go by the spelling follows. If an open entry has gone from the PUT, and a new entry has the mark's first word and that entry's tag, which the base has nowhere, the PUT gets 422. The message says what to write in its place.
 
 **What lost.** A pattern for each spelling, since there is no end to those.
 
 **Test.** `TestARespelledMarkIsNeverStored`.
 
-**Cost.** Every PUT of a dealt list is now compared with its base, which was not timed. An honest claim is refused if four of its new characters happen to be its entry's tag: about once in 65,536 for each run of four hex digits that it adds.
+**Cost.** A PUT that has that word is compared with its base, which was not timed. The first form went by the tag alone. It would have refused about one honest claim in 65,536 for each run of four digits in its agent's name. That remains for a mark without letters.

@@ -42,7 +42,7 @@ func (c *comparer) unmarkOne(ctx context.Context, w *write) error {
 		return nil
 	}
 	s, d := c.subject(w), c.node.Merges.DeclarationOf(c.Facts.Rules, w.Shard)
-	if w.asked.Kind != readgate.Put && !d.WritesMarks(w.asked) {
+	if !d.MayHaveMarks(w.asked) {
 		return nil
 	} else if !s.Holds {
 		base, err := c.headOf(ctx, d, w)

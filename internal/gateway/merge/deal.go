@@ -21,14 +21,19 @@ type Deal struct {
 	// offered matches what looks like a mark, however it is spaced, and captures what stands for its tag. Every match has longest in it.
 	offered *regexp.Regexp
 	longest []byte
+	// word is its first run of plain letters, if any, which no tool respells.
+	word []byte
 }
 
 // token matches a word or a sign of a mark. Tools that lay out JSON or a table change the white space between those.
 var token = regexp.MustCompile(`[\pL\pN_]+|\S`)
 
+var letters = regexp.MustCompile(`[A-Za-z]+`)
+
 func newDeal(spelled string) *Deal {
 	d := &Deal{}
 	d.open, d.before, d.after, _ = cluster.CutDeal(spelled)
+	d.word = letters.Find([]byte(d.before + " " + d.after))
 	pattern := func(text string) string {
 		tokens := token.FindAllString(text, -1)
 		for i, word := range tokens {
@@ -208,6 +213,11 @@ func (f *markFinder) marksIn(text []byte, isFrame bool) []lookAlike {
 	})
 }
 
+// MayHaveMarks is WritesMarks, but also takes a Put whose marks may have been respelled.
+func (d *Declaration) MayHaveMarks(w *readgate.Write) bool {
+	return d.WritesMarks(w) || d.Deal != nil && w.Kind == readgate.Put && bytes.Contains(w.Content, d.Deal.word)
+}
+
 // WritesMarks is HasMarks for a write's content and its edits.
 func (d *Declaration) WritesMarks(w *readgate.Write) bool {
 	return d.HasMarks(w.Content) || slices.ContainsFunc(w.Edits, func(e readgate.Replacement) bool { return d.HasMarks([]byte(e.Old)) || d.HasMarks([]byte(e.New)) })
@@ -278,20 +288,24 @@ func (t *Text) Unmarked(base *Text) (*Text, error) {
 	return plain, err
 }
 
-// hasStrayTag reports whether an open entry of a base has gone, and a new one has its tag, which the base has nowhere.
+// hasStrayTag reports whether an open entry of a base has gone, and a new one has the deal's word and its tag, which the base has nowhere.
 // A tool may have changed any other part of a mark, by escapes, quotes or padding.
 func (t *Text) hasStrayTag(base *Text) bool {
+	if !bytes.Contains(t.content, t.Deal.word) {
+		return false
+	}
 	gone := map[string]bool{}
 	for s := range base.beyond(t) {
 		if base.isOpen(s) {
 			gone[tagOf(s.key)] = true
 		}
 	}
-	if len(gone) == 0 {
-		return false
-	}
 	for s := range t.beyond(base) {
-		for text := t.textOf(s); len(text) >= tagBytes; text = text[1:] {
+		text := t.textOf(s)
+		if !bytes.Contains(text, t.Deal.word) {
+			continue
+		}
+		for ; len(text) >= tagBytes; text = text[1:] {
 			if tag := text[:tagBytes]; gone[string(tag)] {
 				if !bytes.Contains(base.content, tag) {
 					return true
