@@ -15,7 +15,11 @@ The refused node is told why. It exits with 1, or with 0 if it was running when 
 
 **What is left.** A host with neither data nor `seeds.barred` admits a barred key until it has heard from a peer, which takes one heartbeat if any is up. It holds nothing until then.
 No node can close that. In one history node 1 was removed, and in the other it is the only peer that is up, and has the data. A new host has the same secret in both, and hears the same from node 1. In the second it must listen.
-Three designs were weighed against those histories, and not built. To wait for a second node's word leaves a host of a small cluster out for ever, and two removed keys would pass it. To admit only the host's own seeds shuts out a replaced node 0, which may have none, and a removed node may be a seed.
+
+**Attempt.** A build had an empty host that has seeds admit only those addresses, until one had answered. The marked test still failed, since its removed node is the seed.
+And on three real nodes, a replacement whose only seed had gone was not ready after 15 s. Without the change its peers found it within a second. So it was not kept.
+
+Two other designs were weighed, and not built. To wait for a second node's word leaves a host of a small cluster out for ever, and two removed keys would pass it.
 Keys that expire would need the authority on a running node, and would keep a cluster from starting after a long stop.
 The operator can close it: after a rotation no host from the new secret admits an earlier key. A rotation used to sign the nodes' keys again, and [now replaces them](node-keys-outlive-rotation.md), with the admin token that every host has.
 A host that was replaced before format 6 left no record of its key.

@@ -16,6 +16,10 @@ The claim `data` has that token and the node's key too. So a snapshot of it give
 A sidecar that holds the secret and enrols only its own ordinal would cure both. It was not built, because of the second trial: with the secret deleted, `cluster rotate` in the pod moved all three nodes to a secret of the pod's own making.
 The pod needs the first admin token for `cluster found` and `cluster vouch`, and that token may rotate. Its node's key alone would do too, since a node takes a rotation's steps from any peer. So hiding the file would take nothing from an intruder.
 
+**A second attempt, for snapshots.** The chart kept the key and the token on the claim `note`, which backups leave out. The chart's four tests of restarts, removal, lost volumes and rotation passed.
+Three real nodes were then upgraded in turn from the old paths, and each enrolled a new key. The token that was left on `data` still read shards. And a node that was rolled back exited, since its old key had been replaced.
+So it would break `helm rollback`, and was not kept. To move the token alone would gain nothing, since the key gives every right too.
+
 **Left to try.** All three together: the sidecar; nodes that store only a hash of the admin token; and a new authority that must be signed by the old one. The second ends `kubectl exec` with no token, and the third ends rotating after the secret is lost. A node would still read and write every shard.
 
 **What has changed.** After an intrusion, one rotation now ends the secret, the token and [the pods' keys](node-keys-outlive-rotation.md).

@@ -19,8 +19,9 @@ A cluster that a wrong clock has put far ahead stays above later restores until 
 **A second fix.** A restore has two clocks, the command's and the node's, and went by the command's though it saw them differ by up to a minute. It now starts by the faster, and waits until the slower has come as far.
 So restores are in order if either clock of each is right. `--trust-clock` says which that is, and waits for nothing.
 
-**Weighed, and not built.** A restored cluster could stay shut until its clock is two minutes past its floor. The independent test of the fixes to copied directories and continuous backups, by a model, proposed that.
-It would order sites whose clocks are that close, but nothing bounds or measures the distance between two sites' clocks. So the promise would still rest on them, and every restore would be two minutes longer.
+**Tried, and not kept.** A restored cluster could stay shut until its clock is two minutes past its floor. The independent test of the fixes to copied directories and continuous backups, by a model, proposed that.
+With that wait, a restore by a clock 30 s ahead was in order with the next, and one by a clock 150 s ahead was not. Each took 120.2 s for a tiny backup.
+So it orders sites whose clocks are that close, but nothing bounds or measures the distance between two sites' clocks. The promise would still rest on them, and every restore would be two minutes longer.
 
 **Why no node can close those for unbounded skew.** In one history a backup is restored once, at noon by its hosts' clocks. In another, it has just been restored on other hosts, whose clocks said a minute past, and that cluster has been lost.
 The new nodes have the same file and the same clocks, and the first history must be served. Whatever floor they choose, the other hosts' clocks may have been further ahead. A vouch that loses the entries with an earlier floor is alike.
