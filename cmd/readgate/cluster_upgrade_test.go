@@ -36,18 +36,19 @@ func TestAnOperatorSeesAnUpgradeAndFinalizesIt(t *testing.T) {
 func TestANodeWaitsForEarlierBuildsAndForOneLater(t *testing.T) {
 	for _, c := range []struct {
 		versions  map[string]int
-		oldest    int
+		isEmpty   bool
 		needsPeer bool
 		want      string
 	}{
-		{nil, 8, false, ""},
-		{nil, 8, true, "no other node answers"},
-		{map[string]int{"a": 8}, 8, true, ""},
-		{map[string]int{"a": 7}, 7, false, ""},
-		{map[string]int{"a": 8, "b": 7}, 8, true, "runs version 7"},
-		{map[string]int{"a": 4}, 7, false, "runs version 4"},
+		{nil, false, false, ""},
+		{nil, false, true, "no other node answers"},
+		{map[string]int{"a": 9}, false, true, ""},
+		{map[string]int{"a": 9, "b": 8}, false, true, "a version before 9"},
+		{map[string]int{"a": 9, "b": 8}, true, false, ""},
+		{map[string]int{"a": 8}, true, false, "a version before 9"},
+		{map[string]int{"a": 9, "b": 4}, true, false, "a version before 9"},
 	} {
-		if got := whyWait(c.versions, c.oldest, c.needsPeer); !strings.Contains(got, c.want) || c.want == "" && got != "" {
+		if got := whyWait(c.versions, c.isEmpty, c.needsPeer); !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("%+v: %q", c, got)
 		}
 	}

@@ -31,12 +31,13 @@ const canvassEvery = 200 * time.Millisecond
 
 // whyWait says why a node may not open its directory yet, given its peers' wire versions, or returns "".
 // It names no address, since anyone may ask. Silence does not permit a conversion: the earlier builds may only be out of reach.
-func whyWait(versions map[string]int, oldest int, needsPeer bool) string {
+// An empty directory needs only one peer that speaks this version. Its label would otherwise finalize a cluster that does not.
+func whyWait(versions map[string]int, isEmpty, needsPeer bool) string {
 	const unchanged = "This node has changed nothing on its disk, so the earlier build can still run on it."
-	for _, version := range slices.Sorted(maps.Values(versions)) {
-		if version < oldest {
-			return fmt.Sprintf("Another node runs version %d, which cannot work with version %d: stop every node, and start them all with this build. %s",
-				version, transport.WireVersion, unchanged)
+	if all := slices.Sorted(maps.Values(versions)); len(all) > 0 {
+		if all[0] < transport.OldestHello || all[0] < transport.WireVersion && (!isEmpty || all[len(all)-1] < transport.WireVersion) {
+			return fmt.Sprintf("Another node speaks a version before %d, and cannot work with this build: finalize release %[1]d first, "+
+				"or stop every node and start them all with this build. %s", transport.WireVersion, unchanged)
 		}
 	}
 	if needsPeer && len(versions) == 0 {
@@ -53,14 +54,10 @@ func (o *nodeOptions) awaitUpgradeOfPeers(ctx context.Context, network *transpor
 		return nil
 	}
 	needsPeer := found.Earlier && (found.Replicated || slices.ContainsFunc(o.seeds, func(seed string) bool { return seed != o.address }))
-	oldest := transport.OldestHello // an empty directory may join any build that can speak this version
-	if found.Earlier {
-		oldest = transport.WireVersion
-	}
 	var reason atomic.Value
 	waits := func() bool {
 		versions := network.Canvass(ctx, o.seeds)
-		now := whyWait(versions, oldest, needsPeer)
+		now := whyWait(versions, found.Unlabelled, needsPeer)
 		if now == "" || ctx.Err() != nil {
 			return false
 		}

@@ -5,6 +5,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"readgate/internal/net/wire"
 )
 
 // A canvass finds out which wire versions a node's peers have, before the node has opened its directory.
@@ -15,14 +17,29 @@ type canvass struct {
 	met map[string]int
 }
 
-// meet notes a peer's hello, and reports whether a canvass is under way.
-func (c *canvass) meet(ours, theirs *hello) bool {
+func (c *canvass) isUnderWay() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.met != nil && theirs.magic == ours.magic && theirs.clusterID == ours.clusterID && theirs.address != ours.address {
-		c.met[theirs.address] = theirs.version
-	}
 	return c.met != nil
+}
+
+// meet notes the version of a peer that has said hello. The last release's hello does not say whether it speaks WireVersion yet.
+// If it does, it takes this node's hello, and so answers an introduction.
+func (t *TCP) meet(c *connection, ours *hello, as role, isPeer bool) {
+	theirs := &c.theirs
+	if theirs.magic != ours.magic || theirs.clusterID != ours.clusterID || theirs.address == ours.address {
+		return
+	}
+	version := theirs.version
+	if isPeer && as == probing && version < WireVersion &&
+		c.write(c.w, wire.Marshal(&introduction{process: t.process, probing: true})) == nil && c.readGreeting(new(introduction)) == nil {
+		version = WireVersion
+	}
+	t.canvass.mu.Lock()
+	defer t.canvass.mu.Unlock()
+	if met := t.canvass.met; met != nil && (as == probing || version > met[theirs.address]) {
+		met[theirs.address] = version
+	}
 }
 
 // soFar begins the canvass, unless it is under way, and returns what it has found.
@@ -41,10 +58,10 @@ func (c *canvass) end() {
 	c.met = nil
 }
 
-// Canvass greets some addresses. It returns the latest wire version of each of the cluster's other nodes that has answered or
+// Canvass greets some addresses, and whoever has dialled. It returns the latest wire version of each of the cluster's other nodes that has answered or
 // dialled since the first call, by its own address. From that call until Listen, whoever dials gets a hello and no more.
 func (t *TCP) Canvass(ctx context.Context, addresses []string) map[string]int {
-	t.canvass.soFar()
+	addresses = slices.AppendSeq(slices.Clone(addresses), maps.Keys(t.canvass.soFar()))
 	t.startAccepting()
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
@@ -54,7 +71,7 @@ func (t *TCP) Canvass(ctx context.Context, addresses []string) map[string]int {
 			raw, err := t.config.Dial(ctx, "tcp", address)
 			if err == nil {
 				defer context.AfterFunc(ctx, func() { _ = raw.Close() })()
-				_, _ = t.greet(raw, probing, Control, anyone) // it ends after the hellos
+				_, _ = t.greet(raw, probing, Control, anyone) // it ends with meet
 			}
 		})
 	}

@@ -48,3 +48,36 @@ func TestACanvassFindsTheVersionsOfWhoeverAnswersOrDials(t *testing.T) {
 		t.Errorf("it got %q", got.frame)
 	}
 }
+
+func TestACanvassTellsWhetherTheLastReleaseIsFinalized(t *testing.T) {
+	for _, speaks := range []int{OldestHello, WireVersion} {
+		peer, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer peer.Close()
+		address := peer.Addr().String()
+		go func() {
+			for conn, err := peer.Accept(); err == nil; conn, err = peer.Accept() {
+				c := connection{framing: framing{checksums: true}, raw: conn, r: bufio.NewReader(conn), w: bufio.NewWriter(conn)}
+				if c.tradeHellos(hello{helloMagic, OldestHello, "blue", address, Control}, speaks) == nil && c.readGreeting(new(introduction)) == nil {
+					_ = c.write(c.w, wire.Marshal(&introduction{process: 1}))
+				}
+				c.close()
+			}
+		}()
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		a := NewTCP(listener, Config{ClusterID: "blue", Address: listener.Addr().String()})
+		defer a.Close()
+		most := 0
+		for rounds := 0; rounds < 5 || most == 0; rounds++ { // a slow machine may miss one
+			most = max(most, a.Canvass(t.Context(), []string{address})[address])
+		}
+		if most != speaks {
+			t.Errorf("a node of the last release that speaks %d was taken to speak %d", speaks, most)
+		}
+	}
+}

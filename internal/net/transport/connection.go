@@ -66,7 +66,8 @@ func (t *TCP) greet(raw net.Conn, as role, lane Lane, wanted func(address string
 	c.r, c.w = bufio.NewReaderSize(stream, bufferBytes), bufio.NewWriterSize(stream, bufferBytes)
 	ours := hello{helloMagic, WireVersion, t.config.ClusterID, t.config.Address, lane}
 	err := c.tradeHellos(ours, t.speaks())
-	if t.canvass.meet(&ours, &c.theirs) {
+	if t.canvass.isUnderWay() {
+		t.meet(c, &ours, as, err == nil)
 		err = errCanvassing
 	}
 	if err == nil && !wanted(c.theirs.address) {
