@@ -6,6 +6,7 @@ package gateway
 //	d.NeedsProof()         if so, the answer says Connection: close
 //	overdue.Add(d)         if d.Overdue(), and then overdue.Record. This only lets a batch share what Write would do
 //	d.Write(...)           the last write
+//	d.Fly(link, bytes)     if that went to a connection
 //	announcement.Add(d)    for each answer of a batch, and then announcement.Send
 //	d.Settle(log, watch)   which leaves the reads with their connection's watch
 //	watch.End(log, fate)   once the connection has shown what became of the answer
@@ -19,6 +20,7 @@ import (
 	"readgate/internal/base/prefetch"
 	"readgate/internal/core/delivery"
 	"readgate/internal/core/event"
+	"readgate/internal/gateway/rollcall"
 )
 
 // A DeliveryLog is told what becomes of answers. A *Gateway is one.
@@ -94,6 +96,16 @@ func (d *Delivery) Write(ctx context.Context, log DeliveryLog, sharer Sharer, ro
 		d.fail(log)
 	}
 	return nil
+}
+
+// Fly says that the answer ends after so many bytes of a link. It helps no commit until those have been acknowledged.
+func (d *Delivery) Fly(link rollcall.Link, endBytes uint64) {
+	for i := range d.receipts {
+		if r := &d.receipts[i]; d.answer.State() == delivery.Written && r.again.Fetch && r.read.Server != event.UnnamedServer { // which needs version 9
+			//sim:plant new-answer-passes-for-acknowledged skip
+			r.flight = rollcall.BeginFlight(r.roll, r.asAnswer(), link, endBytes)
+		}
+	}
 }
 
 // beginWatch has the session's commits ask this node for take-backs, until endWatch for each read.
@@ -244,12 +256,26 @@ func (w *Watch) add(log DeliveryLog, d *Delivery, written time.Time) {
 	}
 }
 
-// Unacknowledged says that the client's host is slow to acknowledge the answers. No commit is helped by them while still reports true.
-func (w *Watch) Unacknowledged(still func() bool) {
+// Land says that the client's host has all the answers.
+func (w *Watch) Land() {
 	for i := range w.reads {
-		if r := &w.reads[i]; r.forget == nil && r.answer.State() == delivery.Settled && r.read.Server != event.UnnamedServer { // which needs version 9
+		w.reads[i].land()
+	}
+}
+
+func (r *Receipt) land() {
+	if r.flight != nil {
+		rollcall.EndFlight(r.roll, r.flight)
+		r.flight = nil
+	}
+}
+
+// Unacknowledged says that the client's host is slow to acknowledge the answers. Every commit of their sessions then asks this node.
+func (w *Watch) Unacknowledged() {
+	for i := range w.reads {
+		if r := &w.reads[i]; r.forget == nil && r.flight != nil {
 			//sim:probe answer slow to be acknowledged
-			r.forget = r.roll.NoteUnacknowledged(r.asAnswer(), still)
+			r.forget = r.roll.NoteUnacknowledged(r.asAnswer())
 		}
 	}
 }
@@ -296,6 +322,7 @@ func end(log DeliveryLog, reads []watchedRead, fate delivery.Fate, earliest time
 		default:
 			assert.That(r.answer.State() == delivery.Delivered, "a fate ends an answer")
 		}
+		reads[i].land()
 		if forget := reads[i].forget; forget != nil {
 			forget()
 		}

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"readgate"
+	"readgate/internal/base/timing"
+	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/core/event"
 	"readgate/internal/core/judge"
@@ -60,6 +62,15 @@ func (g *Gateway) newestHeld(ctx context.Context, id readgate.ID, shard string, 
 			found.Slow = false
 			continue
 		}
+		if fetches != nil && time.Since(q.FirstByte) < timing.SettleWait && mayBeLost(&found, &view.View, shard, grounds) {
+			if !wait.For(ctx, timing.MaxDatingError/2) { // most acknowledgements are only delayed
+				return 0, ctx.Err()
+			}
+			if found, err = g.roll.AskOfFetches(ctx, &q, &needs); err != nil {
+				return 0, err
+			}
+			continue
+		}
 		if mayUndo(&found, &view.View, shard, grounds) {
 			return 0, nil
 		}
@@ -85,11 +96,15 @@ func mayUndo(found *rollcall.Findings, view *session.View, shard string, grounds
 	undoes := func(t rollcall.TakeBack) bool {
 		return t.Receipt.Subject.Name == shard || t.Receipt.Again != nil && hasFetch(grounds, t.Receipt.Again.First)
 	}
-	mayBeLost := func(a rollcall.Answer) bool {
-		return hasFetch(grounds, a.First) || slices.ContainsFunc(view.Reads, func(r session.Counted) bool { return r.Name == shard && r.AsOf == a.First })
-	}
-	return slices.ContainsFunc(found.TakeBacks, undoes) || slices.ContainsFunc(found.Unacknowledged, mayBeLost) ||
+	return slices.ContainsFunc(found.TakeBacks, undoes) || mayBeLost(found, view, shard, grounds) ||
 		view.Cancellable && slices.ContainsFunc(found.Doubts, func(n arrival.Doubt) bool { return isUnlogged(&n, found, view) })
+}
+
+// mayBeLost reports whether the answer to a fetch of a shard, or to one of its grounds, has yet to be acknowledged.
+func mayBeLost(found *rollcall.Findings, view *session.View, shard string, grounds []event.Served) bool {
+	return slices.ContainsFunc(found.Unacknowledged, func(a rollcall.Answer) bool {
+		return hasFetch(grounds, a.First) || slices.ContainsFunc(view.Reads, func(r session.Counted) bool { return r.Name == shard && r.AsOf == a.First })
+	})
 }
 
 // isUnlogged reports whether one of the doubts that a roll call has found is a notice that a view lacks.

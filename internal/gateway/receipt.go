@@ -41,6 +41,7 @@ type Receipt struct {
 	lastRecord readgate.Position
 	roll       *rollcall.Roll     // is told of that write. It is set with again
 	undoable   *rollcall.Undoable // is set from then until the fetch is final
+	flight     *rollcall.Flight   // is set from after that write until the answer is known to have arrived
 	// The request came no earlier than arrived, and its latest record counts from placedAt. round is how long its first record took.
 	arrived, placedAt time.Time
 	round             time.Duration

@@ -152,17 +152,8 @@ func (r *Roll) NoteTakeBack(t TakeBack) (logged func()) {
 	return r.takeBacks.add(t.Session, t)
 }
 
-// An inFlight is an answer that its client's host was slow to acknowledge. still reports whether it has yet to.
-type inFlight struct {
-	Answer
-	still func() bool
-}
-
-// NoteUnacknowledged has an answer shown to those who ask, whenever still reports true, until the result is called.
-// If the network is losing it, that is long before its take-back. still may be called on any goroutine.
-func (r *Roll) NoteUnacknowledged(a Answer, still func() bool) (forget func()) {
-	return r.inFlight.add(a.Session, inFlight{a, still})
-}
+// NoteUnacknowledged has the session of an answer flagged, until the result is called. It is for one whose acknowledgement is overdue.
+func (r *Roll) NoteUnacknowledged(a Answer) (forget func()) { return r.inFlight.add(a.Session, a) }
 
 // bySession has the few things of some kind that a node holds for each session. The zero value has none.
 type bySession[T any] struct {

@@ -90,7 +90,7 @@ type Findings struct {
 	TakeBacks []TakeBack
 	// Answers has those of its session from timing.UnwrittenFor before its first byte on.
 	Answers []Answer
-	// Unacknowledged has those, of any age, that are overdue to be acknowledged. They lack Written.
+	// Unacknowledged has those, of any age, that have yet to be acknowledged. They lack Written.
 	Unacknowledged []Answer
 	// Servers are the nodes that have answered.
 	Servers []event.Server
@@ -386,11 +386,7 @@ func (r *Roll) testify(ctx context.Context, q *question, came time.Time) *testim
 	sessions := make(map[readgate.ID]bool, len(q.sessions))
 	for _, session := range q.sessions {
 		if !sessions[session] {
-			for _, a := range r.inFlight.appendOf(nil, session) { // before the take-backs, since it becomes one
-				if a.still() {
-					t.unacknowledged = append(t.unacknowledged, a.Answer)
-				}
-			}
+			t.unacknowledged = r.flights.appendUnacknowledged(t.unacknowledged, session) // before the take-backs, since it becomes one
 			sessions[session], t.takeBacks = true, r.takeBacks.appendOf(t.takeBacks, session)
 			for _, key := range r.table.Undecided(session) {
 				t.undecided = append(t.undecided, sessionKey{session, key})

@@ -42,7 +42,8 @@ type Roll struct {
 	placing   atomic.Bool // see placeLoss
 	answers   answers
 	takeBacks bySession[TakeBack]
-	inFlight  bySession[inFlight]
+	inFlight  bySession[Answer]
+	flights   flights
 	watched   *watched
 	undoables undoables
 	reporter  reporter

@@ -176,6 +176,7 @@ type pacedConn struct {
 	peer  netip.AddrPort
 	// unsentAtMost spares most answers a question to the kernel. Each write raises it, and each question makes it exact.
 	unsentAtMost int
+	written      uint64
 	arrived      time.Time
 	packets      packetCount
 }
@@ -234,9 +235,12 @@ func (c *pacedConn) Write(p []byte) (int, error) {
 func (c *pacedConn) send(parts [][]byte) error {
 	for _, part := range parts {
 		c.unsentAtMost += len(part)
+		c.written += uint64(len(part))
 	}
 	return c.do(&c.out, func(fd int) syscall.Errno { return kernel.Send(fd, parts) })
 }
+
+func (c *pacedConn) writtenBytes() uint64 { return c.written }
 
 func (c *pacedConn) hasHungUp() bool {
 	if !c.hungUp.Load() {

@@ -236,3 +236,18 @@ func TestSmallWriteDoesNotWaitOnceThereIsRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestWrittenBytesCountAsTheAcknowledgedOnesDo(t *testing.T) {
+	eachPace(t, func(t *testing.T, c socket.Conn, _ net.Conn, _ <-chan any) {
+		for _, text := range []string{"plan", "budget"} {
+			_, err := io.WriteString(c, text)
+			must(t, err)
+		}
+		for socket.FlightOf(c).Unacknowledged {
+			time.Sleep(time.Millisecond)
+		}
+		if written, acknowledged := socket.WrittenBytes(c), socket.AcknowledgedBytes(c); written != 10 || acknowledged != 10 {
+			t.Errorf("%d bytes count as written, and %d as acknowledged", written, acknowledged)
+		}
+	})
+}

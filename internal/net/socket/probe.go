@@ -1,6 +1,7 @@
 package socket
 
 import (
+	"math"
 	"net"
 	"syscall"
 	"time"
@@ -38,6 +39,14 @@ func Readable(c net.Conn) bool { return pending(c, kernel.Readable) }
 func MayStall(c net.Conn, bytes int) bool {
 	paced, ok := c.(interface{ stalled(bytes int) bool })
 	return bytes > MaxUnsentBytes || ok && paced.stalled(bytes)
+}
+
+// WrittenBytes returns at least as many as have been written to c. It is for c's writer.
+func WrittenBytes(c net.Conn) uint64 {
+	if paced, ok := c.(interface{ writtenBytes() uint64 }); ok {
+		return paced.writtenBytes()
+	}
+	return math.MaxUint64
 }
 
 // A Flight describes the bytes that have been written to a connection. It is zero once all have been acknowledged.

@@ -23,6 +23,7 @@ func (x *Exchange) deliver() {
 	route := delivery.Route{Download: x.unsent.begun, Proxied: x.Caller.Proxied}
 	switch err := x.Caller.Delivery.Write(x.Ctx, x.Caller.Gateway, x, route, x.writeLast); {
 	case err == nil:
+		x.Caller.Delivery.Fly(http1.LinkOf(x.conn.Conn))
 	case x.unsent.begun:
 		x.Answer.Break()
 	default:
@@ -68,11 +69,11 @@ func (c *conn) settle(caller *api.Caller) {
 }
 
 // Unacknowledged implements http1.Owner.
-func (c *conn) Unacknowledged(still func() bool) { c.watched.Unacknowledged(still) }
+func (c *conn) Unacknowledged() { c.watched.Unacknowledged() }
 
 // Acknowledged implements http1.Owner. The answers of a pipeline share the fate of one that is yet to come.
 func (c *conn) Acknowledged() time.Duration {
-	if len(c.pipelined) > 0 {
+	if c.watched.Land(); len(c.pipelined) > 0 {
 		return 0
 	}
 	return c.watched.Acknowledged(c.LastSeenOpen())

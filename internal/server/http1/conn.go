@@ -42,9 +42,9 @@ type Owner interface {
 	// Learn is told the fate of all answers that have been watched since it was last called.
 	// It may be called on any goroutine, and must not block or use the connection.
 	Learn(fate Fate)
-	// Unacknowledged says that the client's host is slow to acknowledge those answers. still reports whether that
-	// is overdue, and may be called on any goroutine. The rules for Learn hold here too, and the two never run at the same time.
-	Unacknowledged(still func() bool)
+	// Unacknowledged says that the client's host is slow to acknowledge those answers.
+	// The rules for Learn hold here too, and the two never run at the same time.
+	Unacknowledged()
 	// Acknowledged says that it has all of them, by the same rules. It is called again after the time that it returns, unless that is 0.
 	Acknowledged() time.Duration
 }

@@ -45,11 +45,11 @@ type owner struct {
 	fates chan Fate
 }
 
-func (*owner) GoAlone()                     {}
-func (*owner) BeginWait()                   {}
-func (*owner) EndWait()                     {}
-func (*owner) Idle()                        {}
-func (o *owner) Unacknowledged(func() bool) {}
+func (*owner) GoAlone()          {}
+func (*owner) BeginWait()        {}
+func (*owner) EndWait()          {}
+func (*owner) Idle()             {}
+func (o *owner) Unacknowledged() {}
 
 func (o *owner) Acknowledged() time.Duration { return 0 }
 

@@ -140,18 +140,26 @@ func (c *Conn) checkAcknowledged(now slot) {
 		}
 	case w.early:
 		w.early = false
-		looked := time.Now()
-		c.owner.Unacknowledged(func() bool {
-			flight := socket.FlightOf(c.socket)
-			return flight.Unacknowledged && time.Since(looked) >= flight.RoundTrip
-		})
-		c.checkAt(looked.Add(acknowledgedWithin - usuallyAcknowledgedWithin))
+		c.owner.Unacknowledged()
+		c.checkAt(time.Now().Add(acknowledgedWithin - usuallyAcknowledgedWithin))
 	case flight.BackingOff, flight.Sent && flight == w.flight:
 		c.reportLocked(Lost)
 	default:
 		w.flight = flight
 		c.checkAt(time.Now().Add(progressWithin + flight.RoundTrip))
 	}
+}
+
+// A Link is a connection, as those see it who do not serve it.
+type Link struct{ conn *Conn }
+
+// LinkOf returns that of a connection, and how many bytes have been written to it. It is for whoever serves it.
+func LinkOf(c *Conn) (_ Link, writtenBytes uint64) { return Link{c}, socket.WrittenBytes(c.socket) }
+
+// HasAcknowledged reports whether the client's host has acknowledged so many of those, or all. It may be called from any goroutine.
+func (l Link) HasAcknowledged(bytes uint64) bool {
+	flight := socket.FlightOf(l.conn.socket)
+	return !flight.Unacknowledged || flight.AcknowledgedBytes >= bytes
 }
 
 // CheckReset reports the fate of the watched answers at once, if the client has reset the connection.

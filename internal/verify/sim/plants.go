@@ -19,34 +19,35 @@ var plants = map[string]int{
 	"lost-part":               1, // a checkpoint drops the latest events of a large session
 
 	// Slow and parallel commits, and fetches that the agent did not see.
-	"arrival-at-last-byte":          1, // a slow upload is judged by the reads at its end
-	"late-fetch-permits":            1, // a fetch counts as answered at its record, however long its answer waits
-	"arrival-when-looked-at":        1, // a commit that has waited is judged by the reads at the end of its wait
-	"partial-view-hides-stale":      1, // a commit whose span is partly forgotten is not told its stale reads
-	"arrival-too-early":             1, // a commit is judged by reads that had ended two seconds before it was sent
-	"late-answer-stays-ended":       1, // a read that was retired while its answer waited does not count again
-	"reset-ends-later-reads":        1, // a reset ends the reads that were made while it was on its way
-	"parallel-rejects":              1, // a session's parallel commits reject each other
-	"parallel-overwrites":           1, // a commit may replace what a parallel one wrote
-	"parallel-hides-others":         1, // a parallel commit excuses the writes of other sessions before it
-	"doubt-overlooks-own-write":     1, // a commit in doubt takes all its session's writes in the span for parallel ones
-	"cancelled-fetch-replaces":      1, // what a cancelled fetch replaced does not count again
-	"unproved-fetch-is-final":       1, // nor what an unproved one replaced, once the session has gone on from it
-	"fetch-sheds-grounds":           1, // a GET needs no proof to end a stale read that a notice could bring back
-	"merge-forgets-fetch":           1, // a merged record keeps its right to write when its fetch is dropped
-	"echo-forgets-its-base":         1, // a commit does not wait for the node that served the base of its echo
-	"late-answer-outlives-its-base": 1, // a 304 that is recorded again permits a write by itself
-	"fetch-names-no-node":           1, // a commit has to find the node that served its fetch by asking
-	"handoff-outruns-cancellation":  1, // a hand-off leaves out the reads that a notice could bring back
-	"other-token-overtakes-notice":  1, // a commit finds only the unidentified notices of its own token
-	"unacknowledged-answer-permits": 1, // an answer that the network is losing helps until it is taken back
-	"marks-follow-pages":            1, // a large session is read back with its grounds on other records
-	"orphaned-notice-expires":       1, // nobody logs the notice of a node that has died, unless its session commits in time
-	"tag-taken-on-trust":            1, // a 304 goes to a session that was never sent that version
-	"resumed-fetch-counts":          1, // a GET for the end of a shard counts as a fetch
-	"first-range-counts":            1, // an S3 GET of the start of a shard counts as a fetch
-	"listed-object-unread":          1, // an S3 listing shows a size, and records no read of it
-	"glance-permits":                1, // a read that showed no content lets its session write
+	"arrival-at-last-byte":               1, // a slow upload is judged by the reads at its end
+	"late-fetch-permits":                 1, // a fetch counts as answered at its record, however long its answer waits
+	"arrival-when-looked-at":             1, // a commit that has waited is judged by the reads at the end of its wait
+	"partial-view-hides-stale":           1, // a commit whose span is partly forgotten is not told its stale reads
+	"arrival-too-early":                  1, // a commit is judged by reads that had ended two seconds before it was sent
+	"late-answer-stays-ended":            1, // a read that was retired while its answer waited does not count again
+	"reset-ends-later-reads":             1, // a reset ends the reads that were made while it was on its way
+	"parallel-rejects":                   1, // a session's parallel commits reject each other
+	"parallel-overwrites":                1, // a commit may replace what a parallel one wrote
+	"parallel-hides-others":              1, // a parallel commit excuses the writes of other sessions before it
+	"doubt-overlooks-own-write":          1, // a commit in doubt takes all its session's writes in the span for parallel ones
+	"cancelled-fetch-replaces":           1, // what a cancelled fetch replaced does not count again
+	"unproved-fetch-is-final":            1, // nor what an unproved one replaced, once the session has gone on from it
+	"fetch-sheds-grounds":                1, // a GET needs no proof to end a stale read that a notice could bring back
+	"merge-forgets-fetch":                1, // a merged record keeps its right to write when its fetch is dropped
+	"echo-forgets-its-base":              1, // a commit does not wait for the node that served the base of its echo
+	"late-answer-outlives-its-base":      1, // a 304 that is recorded again permits a write by itself
+	"fetch-names-no-node":                1, // a commit has to find the node that served its fetch by asking
+	"handoff-outruns-cancellation":       1, // a hand-off leaves out the reads that a notice could bring back
+	"other-token-overtakes-notice":       1, // a commit finds only the unidentified notices of its own token
+	"unacknowledged-answer-permits":      1, // an answer that the network is losing helps until it is taken back
+	"marks-follow-pages":                 1, // a large session is read back with its grounds on other records
+	"orphaned-notice-expires":            1, // nobody logs the notice of a node that has died, unless its session commits in time
+	"new-answer-passes-for-acknowledged": 1, // a roll call does not look at its connection
+	"tag-taken-on-trust":                 1, // a 304 goes to a session that was never sent that version
+	"resumed-fetch-counts":               1, // a GET for the end of a shard counts as a fetch
+	"first-range-counts":                 1, // an S3 GET of the start of a shard counts as a fetch
+	"listed-object-unread":               1, // an S3 listing shows a size, and records no read of it
+	"glance-permits":                     1, // a read that showed no content lets its session write
 
 	// Marks and the register; see skips.go.
 	"register-has-no-flags":           1, // the leader takes a node's mark, and not its flags

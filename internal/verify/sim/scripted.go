@@ -96,6 +96,7 @@ var scripted = map[string]string{
 	"unacknowledged-answer-permits":       "server/httpapi TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing",
 	"marks-follow-pages":                  "core/session TestALargeSessionIsReadBackWithEachGroundInItsPlace",
 	"orphaned-notice-expires":             "node TestACancellationOutlivesItsNodeHoweverLongItsAgentThinks",
+	"new-answer-passes-for-acknowledged":  "server/httpapi TestFirstFetchPermitsNothingFromTheMomentThatTheNetworkLosesIt",
 	"news-before-the-watch":               "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unanswered-news-dropped":             "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",
 	"unwatched-session":                   "gateway/watchers TestEachWatcherIsWokenOnceAndOnlyByItsOwnEvents",

@@ -101,7 +101,7 @@ func (u *unseeing) putWhileLost() {
 	for i := 0; i < 1000 && len(conn.Trace().Output) == before; i++ {
 		time.Sleep(time.Millisecond)
 	}
-	time.Sleep(spread(65*time.Millisecond, 450*time.Millisecond))
+	time.Sleep(spread(time.Millisecond, 450*time.Millisecond))
 	u.put(u.target)
 	conn.Close()
 	u.giveUp(conn, x)
