@@ -79,7 +79,7 @@ A node gives an answer up after half a second. Until then a first fetch permitte
 
 The question is which answers to tell of, since Linux delays an acknowledgement by 40 ms. Both forms were built. They ran on three nodes on loopback and six cores of their own, three times in turn, with 60 commits for each figure. The agent fetches two shards and writes one.
 
-| | version 8 | tell of every answer | **tell after 50 ms and a round trip** |
+| | version 8 | tell of every answer | tell after 50 ms and a round trip |
 |---|---|---|---|
 | median commit at once, on the same connection | 2.1 to 3.1 ms | 1.7 to 2.7 ms | 2.8 to 3.5 ms |
 | at once, at another node | 2.4 to 3.0 ms | 49.6 to 54.7 ms | 3.2 to 4.6 ms |
@@ -87,11 +87,40 @@ The question is which answers to tell of, since Linux delays an acknowledgement 
 | blind writes accepted 20 ms after a lost answer (one run) | 10 of 10 | 0 of 10 | 10 of 10 |
 | the same after 70, 200 and 400 ms | 30 of 30 | 0 of 30 | 0 of 30 |
 
-No honest commit was rejected. The loser is the commit "Have a commit wait for the acknowledgement of its fetch". It would hold a hot shard's roaming writers to about 20 commits a second. All that it adds is to stop a client that gives up within 50 ms, and that client could still leave the answer unread in an open socket.
+No honest commit was rejected. Release 9 had the last column. The other form is the commit "Have a commit wait for the acknowledgement of its fetch". It would hold a hot shard's roaming writers to about 20 commits a second. All that it adds is to stop a client that gives up within 50 ms, and that client could still leave the answer unread in an open socket.
+
+### From the first moment
+That choice kept a wrong accept for the sake of speed, so release 10 tells of every answer. The code is `flights.go` in `internal/gateway/rollcall`.
+
+| option | verdict |
+|---|---|
+| Look at every connection as soon as its answer is written, as that commit did. | It is a system call for each fetch. And since [marks](register.md), each session with a delayed acknowledgement would have a flag at the leader. |
+| Keep each connection in the ring of answers. | It needs no lock of its own, but would keep 32,768 closed connections in memory. |
+| **List each answer under its session, and look at its connection only when a roll call asks.** | Two locks for each fetch, and no new message. |
+
+A commit always asks the node of a fetch that permits it, until that fetch is [final](final-fetches.md), which needs the acknowledgement. So flags are still raised only after 50 ms.
+An answer is listed with the count of bytes at which it ends. Otherwise a client that pipelines without a pause would never seem to have any.
+
+A conditional GET used to send the content if it found an unacknowledged answer. It now waits too, or a quick client with a pool would lose its 304s.
+
+Three nodes ran on loopback, on a busy machine, three times in turn. Each median is of 60 commits. Linux delayed about half of the acknowledgements.
+
+| | after 50 ms and a round trip | **from the first moment** |
+|---|---|---|
+| median commit at once, on the same connection | 2.7 to 4.5 ms | 2.9 to 4.8 ms |
+| at once, on another connection | 3.0 to 3.8 ms | 15.5 to 28.4 ms |
+| at once, at another node | 3.2 to 4.2 ms | 24.6 to 31.2 ms |
+| after 60 ms, at another node | 4.6 to 5.7 ms | 4.4 to 7.1 ms |
+| blind writes accepted 25 ms after a lost answer | 30 of 30 | 0 of 30 |
+| honest commits rejected | 0 of 720 | 0 of 720 |
+
+An agent is rejected needlessly only if its acknowledgement comes over 250 ms after its commit. A proof has the same limit.
 
 ### If the fetch's node is away
 With its node named, it is six lines to let a fetch permit nothing while that node is silent. That is the commit "Try: a fetch whose node is silent permits nothing". Of 135 tests about fetches and faults, four failed, each because an honest agent was rejected.
 An agent that reads at one node and commits at another that cannot reach it would never get through. And the nodes that can be reached see the same whether or not the answer was dropped. So this stays a limit.
+
+It was weighed again for release 10, and not built. Such an agent would get through if its next fetch had to give proof, and its record said so. That needs a new form of record, and every agent of a failed node would still lose a plan.
 
 ## What could not be deleted
 Replicas of versions 8 and 9 apply the same events, and must reach the same state. So the old rules stay for events that name no node: the search of all answers, its guess, and the stand-in of version 0. The first two can go with version 8.

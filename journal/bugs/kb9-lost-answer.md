@@ -1,6 +1,6 @@
 # kb9-lost-answer
 
-Status: narrowed. A window of 50 ms and a round trip is open, after a failed attempt. The rest is a limit of the idea.
+Status: fixed where the fetch's node can be asked, and its socket shows the loss. The rest is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -27,6 +27,9 @@ Status: narrowed. A window of 50 ms and a round trip is open, after a failed att
 
 **Fifth fix.** From version 9 on, an answer whose acknowledgement is [overdue](../undoing.md#an-answer-that-the-network-is-losing) helps no commit. Blind writes from 70 to 400 ms after a lost answer fell from 30 of 30 to none.
 
+**Sixth fix.** That left the first 50 ms and a round trip. A node that is asked about a session now [looks at the connections](../undoing.md#from-the-first-moment) of its latest answers, so no unacknowledged answer helps.
+A conditional GET and a diff wait for the acknowledgement as a commit does. The same connection's next request is proof, and waits for nothing.
+
 **What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
 - A library read the answer and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
   The independent test of the connectors, by a model, had 4 of 4 stale writes accepted that way, after a pause of 0.8 s. Its requests are those of a client with no timeout, so no fix is possible in the node.
@@ -44,12 +47,13 @@ In three more cases a node has some sign of the loss. The write is blind, and no
 | must be accepted | must be rejected | are they alike? |
 |---|---|---|
 | An agent reads an answer. Its node then dies, is cut off or stalls for over half a second, and the agent commits at another. | It had dropped the answer. | Only while that node is away. One that comes back from a stall finds the reset, and [now heeds it](stall-ages-reset.md). |
-| An agent reads an answer and commits, and its acknowledgement is delayed, for under 50 ms. | The answer itself is being lost. | Only at that moment. Waiting for the acknowledgement tells them apart, so this is an open bug. |
+| An agent reads an answer and commits, and its acknowledgement is delayed, for under 50 ms. | The answer itself is being lost. | Only at that moment. Waiting for the acknowledgement tells them apart, which the sixth fix does. |
 | An agent fetches at a sound node, which writes 32,768 more answers. It commits while another node takes over 150 ms, and is promised an answer within 250. | The fetch was at the slow node, and was dropped. | Only because a node's memory is bounded. This [has been fixed](forgotten-answers-cut-trace-short.md). |
 
 Rejecting the first would cost a plan to every agent of a node that fails, and would lock out one that reads and commits at two nodes that cannot reach each other.
-That was built, and failed four tests of the contract. The wait in the second was built too, and raised a quick agent's commit on another connection from 3 ms to 50. [The journal](../undoing.md#an-answer-that-the-network-is-losing) has both.
+That was built, and failed four tests of the contract. [The journal](../undoing.md#if-the-fetchs-node-is-away) has it.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
+A commit that follows its fetch at once on another connection, or at another node, waits for the delayed acknowledgement: up to about 50 ms on Linux. Its median rose from 3 or 4 ms to between 15 and 31. An agent that thinks for 50 ms pays nothing. Each fetch takes two more locks.
 
-**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing` tests the fifth fix, and `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
+**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing` tests the fifth fix, `flight_linux_test.go` the sixth, and `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
