@@ -178,6 +178,8 @@ type Outcome struct {
 	NotMerged string
 	// Undelivered is set in a rejection if the session has fetched something that it names, and its client did not show that it took the answer.
 	Undelivered bool
+	// Cancelled is set in a rejection if the latest read of something that it names may have been undone by its client's cancellation.
+	Cancelled bool
 	// Observed is set if the commit was accepted in observe mode. It is the verdict that
 	// it would otherwise have had, and Stale and Shards are that verdict's.
 	Observed Verdict

@@ -187,7 +187,7 @@ func (t *teller) outcome(o *event.Outcome, at readgate.Position, absent []string
 	}
 	return readgate.Outcome{
 		Verdict: o.Verdict, Position: at, Stale: t.shownReads(o.Stale, at), Shards: o.Shards, ToRead: t.toRead(o, absent), Taken: taken,
-		Replayed: o.RequestID != t.request.requestID, Undelivered: o.Undelivered, Observed: o.Observed, Merged: o.Merged, NotMerged: o.NotMerged,
+		Replayed: o.RequestID != t.request.requestID, Undelivered: o.Undelivered, Cancelled: o.Cancelled, Observed: o.Observed, Merged: o.Merged, NotMerged: o.NotMerged,
 	}
 }
 

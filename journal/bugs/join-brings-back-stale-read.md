@@ -10,6 +10,10 @@ Status: open.
 
 **Weighed, and not built.** A join could leave out a copy of a read that its session has been judged by, or a fetch could replace it after two setbacks. Both accept more. The sub-agent's report rests on that read, and comes after the rejection, so a plan made from it would pass on a fetch that the agent had not heeded.
 
+**Why any fix is weaker.** Two histories send the same requests: a rejection, a fork, a join, another's change of the shard, a fetch and a commit.
+In the first the agent plans from that fetch. In the second it plans from its sub-agent's report, which rests on the old version.
+The second is what a join is there to reject, and rule 4 rejects it for an agent's own reads as well. No count of rounds tells them apart, since each round has a new report.
+
 **What to do.** After a rejection, fetch and commit before the next join. Or join with `only`, and name just what the report rests on.
 
 **Test.** `TestAgentThatForksAndJoinsBetweenAttemptsGetsThroughWhileANodeIsSilent` in `internal/node`, which is marked as expected to fail.

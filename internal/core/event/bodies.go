@@ -366,6 +366,8 @@ type Outcome struct {
 	// These are as in readgate.Outcome.
 	Merged    []string
 	NotMerged string
+	// Cancelled is as in readgate.Outcome. It needs version 10.
+	Cancelled bool
 }
 
 // Fields implements wire.Message.
@@ -426,6 +428,9 @@ func (o *Outcome) Fields(c *wire.Codec) {
 		c.String(&o.NotMerged)
 	} else if c.Reading() {
 		o.Merged, o.NotMerged = nil, ""
+	}
+	if cancelled := c.Added(21, o.Cancelled); c.Reading() {
+		o.Cancelled = cancelled
 	}
 }
 

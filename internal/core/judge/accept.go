@@ -61,6 +61,7 @@ func (t *trial) needsAdvances() bool {
 func (t *trial) decide() {
 	o, d := &t.j.Outcome, &t.j.Decision
 	o.Internal, o.Digest, o.Hash, o.RequestID, o.Undelivered = t.in.Internal, t.in.Digest, event.Highway, t.in.RequestID, t.lacksDelivery()
+	o.Cancelled = followsCancellation(t)
 	d.View, d.Key, d.Version = t.JudgedFrom(), t.in.Key, t.Version
 	assert.That(d.View <= t.At, "a decision validates no read that its commit was not judged by")
 	// These two say nothing against the agent's plans, and ask for no fetch.

@@ -23,7 +23,7 @@ func (c *Caller) Accepted() Accepted {
 	if o.Observed == 0 {
 		return Accepted{Position: o.Position, Merged: o.Merged}
 	}
-	stale := c.staleRead(o.Stale, false).Stale
+	stale := c.staleRead(o.Stale, false, false).Stale
 	for i := range stale {
 		stale[i].Diff = "" // there is nothing to fetch again, and the link may hold a token
 	}

@@ -27,12 +27,16 @@ type Stale struct {
 const undeliveredDetail = `Nothing was written, because a fetch that you need did not count: its connection was reset, lost or left open, so fetch %s again, ` +
 	`with a client that reads the whole answer and obeys "Connection: close" without a TCP reset (SO_LINGER 0), revise your plan, then send a new commit with a new idempotency key, if you use one.`
 
+const cancelledDetail = `Nothing was written, because a read that you need did not count, and your client has cancelled a call, which undoes its read even after the answer: ` +
+	`read %s again, revise your plan, then send a new commit with a new idempotency key, if you use one, and if this happens again, ` +
+	`tell your operator that the client cancels answered calls, as the TypeScript SDK does if it is given "signal" and not "timeout".`
+
 // wholeOverMCP is for a shard under --parts, where MCP's bare read gives an outline, which would not help.
 const wholeOverMCP = ` (with the tool "read", set "whole" to true)`
 
 func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	if o.Verdict == readgate.StaleRead {
-		p := c.staleRead(o.Stale, o.Undelivered)
+		p := c.staleRead(o.Stale, o.Undelivered, o.Cancelled)
 		if o.NotMerged != "" {
 			p.NotMerged = "Your text could not be merged, because " + o.NotMerged + "."
 		}
@@ -52,6 +56,8 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 		p.NotMerged = "Your text was not stored, because " + o.NotMerged + "."
 	case o.Undelivered:
 		p = Problemf(UnreadTarget, undeliveredDetail, some(o.ToRead))
+	case o.Cancelled:
+		p = Problemf(UnreadTarget, cancelledDetail, some(o.ToRead))
 	case o.Verdict == readgate.UnreadTarget && slices.ContainsFunc(o.ToRead, c.Gateway.InParts):
 		p = Problemf(UnreadTarget, `Nothing was written, because you have not read what you would change in %s: for edits, read the section, pointer or lines that you would edit, as they are now; `+
 			`for any other write, or if that did not help, read the whole shard`+wholeOverMCP+`; then send a new commit with a new idempotency key, if you use one.`, some(o.ToRead))
@@ -64,7 +70,7 @@ func (c *Caller) rejection(o readgate.Outcome) *Problem {
 	return p
 }
 
-func (c *Caller) staleRead(reads []readgate.ShownRead, undelivered bool) *Problem {
+func (c *Caller) staleRead(reads []readgate.ShownRead, undelivered, cancelled bool) *Problem {
 	stale := make([]Stale, 0, len(reads))
 	var names []string
 	for _, r := range reads {
@@ -107,6 +113,8 @@ func (c *Caller) staleRead(reads []readgate.ShownRead, undelivered bool) *Proble
 		p = Problemf(StaleRead, "Nothing was written, because this session relies on changed shards that your token may not read: stop and tell your operator.")
 	case undelivered:
 		p = Problemf(StaleRead, undeliveredDetail, some(names))
+	case cancelled:
+		p = Problemf(StaleRead, cancelledDetail, some(names))
 	case slices.ContainsFunc(stale, func(s Stale) bool { return s.Feed }):
 		p = Problemf(StaleRead, staleFeedDetail, some(names))
 	case slices.ContainsFunc(reads, func(r readgate.ShownRead) bool { return r.IsSearch() }):
