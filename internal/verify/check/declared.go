@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"regexp"
 	"slices"
+	"sync"
 
 	"readgate"
 	"readgate/internal/verify/history"
@@ -16,6 +17,7 @@ import (
 type declaration struct {
 	history.Declared
 	id, offered *regexp.Regexp // either may be nil
+	ids         sync.Map       // by line, since every version of a long list has nearly the same ones
 }
 
 func declare(d history.Declared) *declaration {
@@ -26,7 +28,7 @@ func declare(d history.Declared) *declaration {
 		compiled, _ := regexp.Compile(pattern) // without it, the marks that are left make the check fail
 		return compiled
 	}
-	return &declaration{d, compile(d.ID), compile(d.Offered)}
+	return &declaration{Declared: d, id: compile(d.ID), offered: compile(d.Offered)}
 }
 
 func (d *declaration) unmark(text string) string {

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"readgate"
 	"readgate/internal/verify/history"
@@ -23,7 +24,12 @@ func (d *declaration) idsIn(it item) []string {
 	if d.id == nil {
 		return nil
 	}
-	return d.id.FindAllString(it.text, -1)
+	ids, known := d.ids.Load(it.text)
+	if !known {
+		line := strings.Clone(it.text)
+		ids, _ = d.ids.LoadOrStore(line, d.id.FindAllString(line, -1))
+	}
+	return ids.([]string)
 }
 
 func (s *stake) add(d *declaration, it item) {
