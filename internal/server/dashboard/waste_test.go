@@ -58,7 +58,7 @@ func TestALookupFindsAShardsAdviceAndACommitByItsNumber(t *testing.T) {
 		s.as(loser, 409, "PUT", "log", "a\nc\n")
 	}
 	b.await("commands", "--merge 'log=log'", "3 to 3 of 3")
-	b.await("holders", "admin", "100%")
+	b.await("holders", "admin", "60%") // with the two accepts before its first loss
 	b.lookUp("find=log", "Its wasted attempts", "only appended", "--merge 'log=log'")
 	b.lookUp("find="+regexp.MustCompile(`\d+`).FindString(answer), "What it wrote", "admin/ann")
 	b.eval(`document.getElementById("lookup").close()`)

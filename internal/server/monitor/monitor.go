@@ -3,7 +3,7 @@
 // list of troubled sessions and the ledger of waste, and it gathers all of these from the whole cluster.
 //
 // It promises that a read or an accept is observed with no lock and no
-// allocation, unless it resumes a session, and that its memory is bounded. Nothing here is durable, and no
+// allocation, unless it resumes a session or is its holder's first, and that its memory is bounded. Nothing here is durable, and no
 // verdict depends on it.
 package monitor
 

@@ -11,8 +11,8 @@ import (
 	"readgate"
 )
 
-// maxHolders bounds those that a node follows.
-const maxHolders = 1024
+// maxHolders bounds those that a node follows. Past maxSpared it begins to follow one only at its first loss.
+const maxHolders, maxSpared = 2048, 1024
 
 // A Holder has the commits of one holder's sessions. Its name is empty for those that use no token.
 type Holder struct {
@@ -20,7 +20,7 @@ type Holder struct {
 	Wasted int    `json:"wasted"`
 	// Observed counts those of them that were applied all the same.
 	Observed int `json:"observed"`
-	// Accepted counts its other accepts. A node begins to count them when the holder first loses there.
+	// Accepted counts its other accepts.
 	Accepted int `json:"accepted"`
 }
 
@@ -40,16 +40,23 @@ func (h *Holder) WastesMost() bool {
 // ownerOf returns what a session's name has before its slash, if it has one.
 func ownerOf(session string) string { return session[:max(0, strings.IndexByte(session, '/'))] }
 
-// A follower counts the accepts of an owner that has lately lost, until Tick puts them in a table.
+// A follower counts the accepts of an owner that has lately committed, until Tick puts them in a table.
 type follower struct {
 	accepts atomic.Int64
 	name    string
-	lost    uint64 // the minute of its last loss
+	seen    uint64 // the minute of its last loss or accept
 }
 
-// Accepted counts a commit that wasted nothing. It takes no lock.
+// Accepted counts a commit that wasted nothing. It takes a lock only for its owner's first.
 func (l *Ledger) Accepted(session string) {
-	if f := (*l.followers.Load())[ownerOf(session)]; f != nil {
+	all := *l.followers.Load()
+	f := all[ownerOf(session)]
+	if f == nil && len(all) < maxSpared {
+		l.mu.Lock()
+		f = l.follow(session, minuteOf(time.Now()))
+		l.mu.Unlock()
+	}
+	if f != nil {
 		f.accepts.Add(1)
 	}
 }
@@ -63,7 +70,7 @@ func (l *Ledger) follow(session string, minute uint64) *follower {
 		l.followers.Store(&all)
 	}
 	if all[owner] != nil {
-		all[owner].lost = minute
+		all[owner].seen = minute
 	}
 	return all[owner]
 }
@@ -73,11 +80,15 @@ func (l *Ledger) Tick() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	minute, all := minuteOf(time.Now()), maps.Clone(*l.followers.Load())
-	maps.DeleteFunc(all, func(_ string, f *follower) bool { return minute-f.lost >= Minutes })
-	l.followers.Store(&all)
-	for _, f := range all {
-		l.minutes[minute%Minutes].of(minute).addHolder(Holder{Name: f.name, Accepted: int(f.accepts.Swap(0))})
+	for owner, f := range all {
+		if accepts := int(f.accepts.Swap(0)); accepts > 0 {
+			l.minutes[minute%Minutes].of(minute).addHolder(Holder{Name: f.name, Accepted: accepts})
+			f.seen = minute
+		} else if minute-f.seen >= Minutes {
+			delete(all, owner)
+		}
 	}
+	l.followers.Store(&all)
 }
 
 func (t *table) addHolder(h Holder) {
@@ -86,15 +97,15 @@ func (t *table) addHolder(h Holder) {
 	t.holders[h.Name] = h
 }
 
-// rankHolders adds up rows by their names, and returns the first few. Those that waste most of their attempts come first.
+// rankHolders adds up rows by their names, and returns the first few. Those that waste most of their attempts come first,
+// and those that waste none come last, the busiest before the rest.
 func rankHolders(top int, rows []Holder) []Holder {
 	sums := table{holders: map[string]Holder{}}
 	for _, h := range rows {
 		sums.addHolder(h)
 	}
 	ranked := slices.SortedFunc(maps.Values(sums.holders), func(a, b Holder) int {
-		return cmp.Or(oneIf(b.WastesMost())-oneIf(a.WastesMost()), b.Wasted-a.Wasted, cmp.Compare(a.Name, b.Name))
+		return cmp.Or(oneIf(b.WastesMost())-oneIf(a.WastesMost()), b.Wasted-a.Wasted, oneIf(a.Wasted == 0)*(b.Accepted-a.Accepted), cmp.Compare(a.Name, b.Name))
 	})
-	ranked = slices.DeleteFunc(ranked, func(h Holder) bool { return h.Wasted == 0 })
 	return append([]Holder{}, ranked[:min(len(ranked), top)]...)
 }

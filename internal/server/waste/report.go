@@ -78,6 +78,7 @@ type Report struct {
 // Merge adds reports up, and returns the first few subjects and holders, with the advice for a cluster that has some settings.
 func Merge(top int, settings *cluster.Settings, reports ...Report) Report {
 	sum := rank(top, reports...)
+	sum.Holders = slices.DeleteFunc(sum.Holders, func(h Holder) bool { return h.Wasted == 0 }) // a node reports those, since they may lose at another
 	for i := range sum.Shards {
 		sum.Shards[i].Advice = advise(&sum.Shards[i], &settings.Rules, sum.Wasted)
 	}

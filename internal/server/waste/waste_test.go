@@ -176,6 +176,23 @@ func TestWasteByHolder(t *testing.T) {
 	})
 }
 
+func TestAHoldersAcceptsCountBeforeItsFirstLossAndAtEveryNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		one, other := waste.New(nil), waste.New(nil)
+		for range 150 {
+			one.Accepted("coders/a")
+			other.Accepted("coders/a")
+		}
+		time.Sleep(time.Minute)
+		for range 22 {
+			one.Add(&waste.Loss{Session: "coders/b", Stale: stale("plan")})
+		}
+		if got := fmt.Sprint(waste.Merge(5, new(cluster.Settings), one.Recent(), other.Recent()).Holders); got != "[{coders 22 0 300}]" {
+			t.Errorf("got %s", got)
+		}
+	})
+}
+
 func TestBusyShardsStandOutAmongAnyNumberOfOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		nodes := []*waste.Ledger{waste.New(texts{"a", "b"}), waste.New(texts{"a", "b"})}
