@@ -101,15 +101,31 @@ func (a *adviser) consider(remedy Remedy, count, of int, what string) *Advice {
 
 // set adds a setting for the subject to some advice, which may be nil. No flag can name a shard that has one of its own signs.
 func (a *adviser) set(advice *Advice, name, value string) {
-	if advice != nil && value != "" && !strings.ContainsAny(a.Name, "=*") {
+	if advice != nil && value != "" && advice.canName(a.Name, "=*") {
 		advice.Settings[name] = a.Name + "=" + value
 	}
 }
 
 // setParts names the subject's folder, if it has one. A report lists only the busiest shards, and their neighbours would be next.
 func (a *adviser) setParts(advice *Advice) {
-	if folder, _ := path.Split(a.Name); advice != nil && !strings.ContainsAny(a.Name, "=*,") {
+	if folder, _ := path.Split(a.Name); advice != nil && advice.canName(cmp.Or(folder, a.Name), "=*,") {
 		advice.Settings[cluster.Parts] = cmp.Or(folder, a.Name)
+	}
+}
+
+// canName reports whether a name is free of a flag's own signs. If not, the advice says so.
+func (a *Advice) canName(name, signs string) bool {
+	i := strings.IndexAny(name, signs)
+	if i >= 0 {
+		a.omit(fmt.Sprintf("its flag takes no name with %q", name[i:i+1]))
+	}
+	return i < 0
+}
+
+// omit says why no command follows the advice.
+func (a *Advice) omit(why string) {
+	if note := "; no command is given, since " + why; !strings.HasSuffix(a.Evidence, note) {
+		a.Evidence += note
 	}
 }
 

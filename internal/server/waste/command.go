@@ -39,11 +39,15 @@ func (r *Report) AddCommands(settings *cluster.Settings, list Lister) {
 	for i := range r.Shards {
 		s := &r.Shards[i]
 		parts.follow(s, Parts)
-		if !slices.ContainsFunc(s.Advice, func(a Advice) bool { return len(a.Settings) > 0 && (a.Remedy == Declare || a.Remedy == Deal) }) {
+		first := slices.IndexFunc(s.Advice, func(a Advice) bool { return len(a.Settings) > 0 && (a.Remedy == Declare || a.Remedy == Deal) })
+		if first < 0 {
 			continue
-		} else if covered, all := list(s.Name, maxCovered); all {
+		}
+		if covered, all := list(s.Name, maxCovered); all {
 			declaring.follow(s, Declare, Deal)
 			declaring.beside = append(declaring.beside, covered...)
+		} else {
+			s.Advice[first].omit(fmt.Sprintf("it may cover over %d shards whose names begin alike", maxCovered))
 		}
 	}
 	if len(declaring.choices) > 0 {

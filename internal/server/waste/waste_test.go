@@ -153,6 +153,36 @@ func TestPartsAreAdvisedOnceForAFolder(t *testing.T) {
 	})
 }
 
+func TestAdviceThatGetsNoCommandSaysWhy(t *testing.T) {
+	edit := readgate.Write{Kind: readgate.Edit, Edits: []readgate.Replacement{{Old: "d", New: "D"}}}
+	put := readgate.Write{Content: []byte("a\nb\nc\nd\nl\n")}
+	for _, c := range []struct {
+		shard, winner string
+		write         readgate.Write
+		want          string
+	}{
+		{"a,b", "A\nb\nc\nd\n", edit, `no command is given, since its flag takes no name with ","`},
+		{"specs/a,b", "A\nb\nc\nd\n", edit, "--parts 'specs/'"},
+		{"a=b", "a\nb\nc\nd\nw\n", put, `no command is given, since its flag takes no name with "="`},
+		{"x", "a\nb\nc\nd\nw\n", put, "no command is given, since it may cover over 20 shards"},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			l := waste.New(texts{"a\nb\nc\nd\n", c.winner})
+			go l.Run(t.Context())
+			c.write.Shard = c.shard
+			for range 4 {
+				l.Add(&waste.Loss{Stale: stale(c.shard), Writes: []readgate.Write{c.write}})
+				time.Sleep(time.Second)
+			}
+			r := waste.Merge(5, new(cluster.Settings), l.Recent())
+			r.AddCommands(new(cluster.Settings), func(string, int) ([]string, bool) { return nil, false })
+			if got := fmt.Sprint(r.Shards[0].Advice, r.Commands); strings.Count(got, c.want) != 1 {
+				t.Errorf("%s got %s", c.shard, got)
+			}
+		})
+	}
+}
+
 func TestWasteByHolder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := waste.New(nil)
