@@ -99,4 +99,5 @@ func TestObservedNamesTheOtherShardsThatItsCommandDeclares(t *testing.T) {
 	if !strings.Contains(report, `ALSO DECLARES ["board-serial.json"]`) {
 		t.Errorf("the report is:\n%s", report)
 	}
+	typeIn(t, "", "--merge 'board=log' --url '"+url+"'", "observed", "--url", url)
 }

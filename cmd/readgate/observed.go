@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -48,6 +49,12 @@ such commit after any change of the cluster's settings.`,
 		}
 		if err := printObserved(cmd.OutOrStdout(), &report.Report, int(min(*top, uint(len(report.Sessions))))); err != nil {
 			return err
+		}
+		if given, err := url.Parse(cmd.Flag("url").Value.String()); err == nil && given.Host != "" { // or they would go to the default cluster
+			path, _, _ := strings.Cut(given.EscapedPath(), "/t/") // a report shows no token
+			for i := range report.Waste.Commands {
+				report.Waste.Commands[i].Text += " --url " + waste.Quote(given.Scheme+"://"+given.Host+path)
+			}
 		}
 		return printWaste(cmd.OutOrStdout(), &report, int(min(*top, uint(len(report.Waste.Shards)))))
 	})

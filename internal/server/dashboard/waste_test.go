@@ -47,6 +47,22 @@ func TestWasteIsAddedUpOverNodesAndProtocols(t *testing.T) {
 	watched.await("/v1/admin/observed", `"waste":{"wasted":3,"shards":[{"name":"observed-log","wasted":3,`, advice)
 }
 
+func TestAnAdvisedCommandNamesThePagesNode(t *testing.T) {
+	b, s := visit(t)
+	s.as("ann", 200, "PUT", "log", "a\n")
+	for _, loser := range []string{"bob", "cat", "dan"} {
+		s.as(loser, 200, "GET", "log", "")
+	}
+	s.as("ann", 200, "PUT", "log", "a\nb\n")
+	for _, loser := range []string{"bob", "cat", "dan"} {
+		s.as(loser, 409, "PUT", "log", "a\nc\n")
+	}
+	b.await("commands", "readgate cluster set")
+	if got := b.eval(`document.querySelector("#commands pre").textContent`); got != "readgate cluster set --merge 'log=log' --url 'http://"+s.host+"'" {
+		t.Errorf("the command is %s", got)
+	}
+}
+
 func TestALookupFindsAShardsAdviceAndACommitByItsNumber(t *testing.T) {
 	b, s := visit(t)
 	s.as("ann", 200, "PUT", "log", "a\n")

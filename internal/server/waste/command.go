@@ -92,11 +92,14 @@ func (d *draft) alsoCovers(settings *cluster.Settings) (covered []string) {
 	return slices.Compact(covered)
 }
 
+// Quote makes a text one word of a Command.
+func Quote(text string) string { return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'" }
+
 func (d *draft) command(r *Report, purpose string) Command {
 	text := "readgate cluster set"
 	for _, flag := range d.choices.Flags() {
 		name, value, _ := strings.Cut(flag, "=")
-		text += " " + name + " '" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		text += " " + name + " " + Quote(value)
 	}
 	// Each mention of another subject takes one attempt away at most.
 	most := min(r.Wasted, int(d.mentions))

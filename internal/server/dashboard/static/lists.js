@@ -149,8 +149,14 @@ export function wasteList(shards, wasted) {
   );
 }
 
-/** @param {import("./server.js").Waste} waste */
-export const commandList = ({ commands = [] }) => commands.map((c) => el("div", "command", el("p", "", `${c.purpose} `, el("span", "muted", c.gain)), el("pre", "", c.text)));
+/** Returns the page's own node, without the token that its path may have, as it goes between a shell's single quotes. */
+const nodeURL = () => (location.origin + location.pathname.replace(/\/t\/.*|\/[^/]*$/, "")).replaceAll("'", "%27");
+
+/**
+ * Each names the page's own node, or in another shell it could change another cluster.
+ * @param {import("./server.js").Waste} waste
+ */
+export const commandList = ({ commands = [] }) => commands.map((c) => el("div", "command", el("p", "", `${c.purpose} `, el("span", "muted", c.gain)), el("pre", "", `${c.text} --url '${nodeURL()}'`)));
 
 /**
  * Returns the words before a count that began at some time, if a node's share of it may be missing.
