@@ -86,7 +86,7 @@ func (m *Monitor) Observe(e *edge.Event) {
 		m.troubles.recovered(e.Session)
 		if e.Outcome.Crowd != nil || e.Outcome.Stale != nil { // stale, if it was accepted in observe mode
 			m.noteSharing(e)
-			m.noteWaste(e, noLoss)
+			m.noteWaste(e, noLoss, 0)
 		}
 		if e.Outcome.Stale == nil && e.Kind != edge.KindReset {
 			m.waste.Accepted(e.Session)
@@ -97,12 +97,12 @@ func (m *Monitor) Observe(e *edge.Event) {
 func (m *Monitor) noteFailure(e *edge.Event) {
 	r := rejectionOf(e, m.node.Gateway().Directory.Stamp().Position)
 	m.rejections.add(&r)
-	after := m.troubles.failed(&r, e.Began)
+	after, gap := m.troubles.failed(&r, e.Began)
 	if !r.Replayed {
 		m.noteSharing(e)
 	}
 	if !r.Replayed && e.Outcome.Verdict != 0 {
-		m.noteWaste(e, after)
+		m.noteWaste(e, after, gap)
 	}
 }
 

@@ -242,11 +242,12 @@ const (
 )
 
 // failed takes note of a commit that began at some time. One that began before the
-// last failure was answered is no retry, but a parallel call, and does not count again.
-func (t *troubles) failed(r *Rejection, began time.Time) (after precedent) {
+// last failure was answered is no retry, but a parallel call, and does not count again. gap is how long after that it began.
+func (t *troubles) failed(r *Rejection, began time.Time) (after precedent, gap time.Duration) {
 	t.update(r.Session, func(f *followed) {
 		if !began.Before(f.streak.Last) {
 			before := f.streak.Reason
+			gap = began.Sub(f.streak.Last)
 			f.streak.extend(r)
 			if f.last = r.Time; r.Code == api.StaleRead && f.streak.repeats-f.streak.replays > 1 {
 				after = sameRead
@@ -255,7 +256,7 @@ func (t *troubles) failed(r *Rejection, began time.Time) (after precedent) {
 			}
 		}
 	})
-	return after
+	return after, gap
 }
 
 func (t *troubles) looksShared(session, shard string, version readgate.Position, decisive bool) {

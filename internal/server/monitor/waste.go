@@ -23,14 +23,16 @@ const (
 )
 
 // noteWaste counts a commit that was not replayed, if it lost to other sessions or would have.
-func (m *Monitor) noteWaste(e *edge.Event, after precedent) {
+func (m *Monitor) noteWaste(e *edge.Event, after precedent, gap time.Duration) {
 	o, rules := &e.Outcome, &m.node.Map().Settings.Rules // there is a map, since there is a verdict
 	loss := waste.Loss{Session: e.Session, Repeat: after == sameRead, Stale: o.Stale, Writes: e.Writes, Observed: o.Observed != 0, Rules: rules.Version, Merges: &rules.Merges}
 	if o.Verdict == readgate.NotYourTurn {
 		loss.Reserved = o.Shards
 	}
 	patience := max(cmp.Or(e.Patience, rules.Patience), timing.AnswerWithin)
-	loss.NoTurn = after == otherLoss || o.Verdict == readgate.NotYourTurn || !loss.Observed && e.Duration > patience-patienceSlack
+	// If the client is known to be patient, a second loss calls for more only if the fetch between may have been held that long.
+	lostAgain := after == otherLoss && (patience == timing.AnswerWithin || gap > patience-patienceSlack)
+	loss.NoTurn = lostAgain || o.Verdict == readgate.NotYourTurn || !loss.Observed && e.Duration > patience-patienceSlack
 	m.waste.Add(&loss)
 }
 

@@ -35,6 +35,9 @@ func TestWhichLosersCouldNotWaitForTheirTurn(t *testing.T) {
 		observe("the next task's first loss", lose("ann", 5, 0, 0), 0)
 		observe("a hold that ran out", lose("bob", 1, 3700*time.Millisecond, 0), 1)
 		observe("as long a hold, of a patient client", lose("cat", 1, 3700*time.Millisecond, time.Minute), 0)
+		observe("its second loss, well within its patience", lose("cat", 2, 0, time.Minute), 0)
+		time.Sleep(time.Minute)
+		observe("a third, after a hold that may have run out", lose("cat", 3, 0, time.Minute), 1)
 	})
 }
 
