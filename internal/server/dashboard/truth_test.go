@@ -131,6 +131,25 @@ func TestLookupsShowOnlyWhatBelongsToTheirSubject(t *testing.T) {
 	}
 }
 
+func TestEveryTagHasTheContrastThatSmallTextNeeds(t *testing.T) {
+	b, _ := visit(t)
+	const faint = `["blue", "green", "amber", "red", "grey"].filter((tone) => {
+		const tag = document.body.appendChild(Object.assign(document.createElement("span"), { className: "tag " + tone }));
+		const paint = document.createElement("canvas").getContext("2d");
+		const luminance = (...layers) => {
+			for (paint.fillStyle of layers) paint.fillRect(0, 0, 1, 1);
+			const [r, g, b] = [...paint.getImageData(0, 0, 1, 1).data].map((v) => ((v / 255 + 0.055) / 1.055) ** 2.4);
+			return 0.2126 * r + 0.7152 * g + 0.0722 * b + 0.05;
+		};
+		const style = getComputedStyle(tag);
+		const ratio = luminance(getComputedStyle(document.body).backgroundColor, style.backgroundColor) / luminance(style.color);
+		return Math.max(ratio, 1 / ratio) < 4.5;
+	})`
+	if got := b.eval(faint); got != "" {
+		t.Errorf("these are too faint: %s", got)
+	}
+}
+
 func TestQuarantineIsNotTakenForPruning(t *testing.T) {
 	b := startBrowser(t)
 	s := serve(t, nodetest.Start(t, nodetest.Options{Found: func(s *cluster.Settings) { s.Restored = true }}).Nodes[0])

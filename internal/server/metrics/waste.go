@@ -10,7 +10,7 @@ import (
 const maxWasteful = 10
 
 func (s scrape) waste(recent waste.Report) {
-	s.gauge("recent_wasted_attempts", "Commits that lost to other sessions in the last five minutes, or would have in observe mode.", int64(recent.Wasted))
+	s.gauge("recent_wasted_attempts", "Commits that lost to other sessions in the last 4 to 5 minutes, or would have in observe mode.", int64(recent.Wasted))
 	for _, h := range recent.Holders {
 		s.gauge("holder_wasted_attempts", "Those of this holder's sessions, for the ten that have most. The name is empty for agents with no token.", int64(h.Wasted), "holder", h.Name)
 		s.gauge("holder_useful_attempts", "That holder's other accepts in that time.", int64(h.Accepted), "holder", h.Name)

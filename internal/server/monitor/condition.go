@@ -89,7 +89,7 @@ func conditionOf(o *Overview, reports []*report) Condition {
 	}
 	if holders := o.Waste.Holders; len(holders) > 0 && holders[0].WastesMost() {
 		h := holders[0]
-		return Condition{Impaired, fmt.Sprintf("%s wasted %d of %d attempts in the last five minutes", cmp.Or(h.Name, "Agents"), h.Wasted-h.Observed, h.Wasted+h.Accepted)}
+		return Condition{Impaired, fmt.Sprintf("%s wasted %d of %d attempts in the last 4 to 5 minutes", cmp.Or(h.Name, "Agents"), h.Wasted-h.Observed, h.Wasted+h.Accepted)}
 	}
 	return Condition{Fine, "Healthy"}
 }

@@ -62,7 +62,7 @@ func TestAFleetThatWastesMostOrANodeThatStandsStillIsNotHealthy(t *testing.T) {
 			m.Observe(stale(fmt.Sprint("planners/", i), 1, false))
 			m.Observe(accept(fmt.Sprint("coders/", i)))
 		}
-		equal(t, "the condition", condition(), Condition{Impaired, "planners wasted 25 of 25 attempts in the last five minutes"})
+		equal(t, "the condition", condition(), Condition{Impaired, "planners wasted 25 of 25 attempts in the last 4 to 5 minutes"})
 		for range 25 {
 			m.Observe(accept("planners/a"))
 		}

@@ -113,7 +113,7 @@ function refusals(o) {
 /** @param {Overview} o */
 function waste(o) {
   const { wasted, shards } = o.waste;
-  byId("waste-total").textContent = `${atLeast(o, Date.parse(o.time) - WASTE_WINDOW_MS)}${count(wasted)} in the last five minutes${o.observing ? ", had the rules been enforced" : ""}`;
+  byId("waste-total").textContent = `${atLeast(o, Date.parse(o.time) - WASTE_WINDOW_MS)}${count(wasted)} in the last 4 to 5 minutes${o.observing ? ", had the rules been enforced" : ""}`;
   show("waste", ...gap(o), wasteList(shards, wasted));
   show("commands", ...commandList(o.waste));
 }
