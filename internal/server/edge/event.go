@@ -32,7 +32,8 @@ type Event struct {
 	Status   int
 	Code     readgate.Code // of a problem
 	Began    time.Time
-	Duration time.Duration // from the request's first byte to the answer's last
+	Duration time.Duration // from the reading of the request's first byte to the answer's last
+	InSocket time.Duration // for which that byte had lain unread, as while the node was stalled
 	Session  string        // qualified by the token's holder
 	// Resumes is set unless the connection has had an event with it set, and with the same session, in the last few seconds.
 	Resumes bool

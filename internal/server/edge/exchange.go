@@ -71,6 +71,7 @@ func (x *Exchange) init(c *conn) {
 	x.Answer.To(&x.Req)
 	x.Event.Kind, x.Event.ID = KindOther, rand.Uint64()>>11|1<<52 // a JSON number keeps 53 bits
 	x.Caller.Arrived, x.Caller.Unread, x.Caller.Sharer = c.Arrived(), &x.filing.unread, x
+	x.Event.InSocket = max(0, c.Began().Sub(c.LastArrived(c.Began())))
 	x.Caller.Trail = &x.Event.Trail
 	x.Caller.Trail.Begin(c.Began())
 	x.Caller.Gateway, x.Caller.Names, x.Caller.HungUp = c.server.cfg.Gateway, identifying{x}, c.left

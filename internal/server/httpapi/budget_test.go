@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/edge"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/server/monitor"
 	"readgate/internal/verify/knownbug"
 )
 
@@ -183,4 +185,25 @@ func TestAReadThatNeedsTheTokensAtItsDeadlineIsAnsweredInTime(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAReportedWaitIncludesTheTimeInTheSocketOfAStalledNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := nodetest.Start(t, nodetest.Options{}).Nodes[0]
+		ln := stalledPipes{make(pipes), time.Now(), time.Now().Add(time.Second / 2)}
+		s, m := httpapi.New(httpapi.Config{Gateway: n.Gateway(), Tokens: edge.TokensOptional, Check: unwellFor()}), monitor.New(n, slog.New(slog.DiscardHandler))
+		s.Observe(m.Observe)
+		go func() { _ = s.Serve(ln) }()
+		t.Cleanup(func() { _ = s.Shutdown(context.Background()) })
+		client, server := net.Pipe()
+		defer client.Close()
+		ln.pipes <- server
+		_, _ = io.WriteString(client, head("GET "+bobsPlan))
+		resp, err := http.ReadResponse(bufio.NewReader(client), nil)
+		answerOf(t, resp, err)
+		synctest.Wait()
+		waits := &m.Totals().Kinds[edge.KindRead].Waits
+		equal(t, "the reads", waits.Count(), 1)
+		equal(t, "those that count as within 400 ms", waits.Within(400*time.Millisecond), 0)
+	})
 }

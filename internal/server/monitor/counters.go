@@ -86,16 +86,16 @@ func (c *counters) count(e *edge.Event) {
 }
 
 func (s *stripe) count(e *edge.Event) {
-	k := &s.byKind[indexOf(e.Kind)]
+	k, wait := &s.byKind[indexOf(e.Kind)], e.InSocket+e.Duration
 	if e.Code == "" {
-		k.okWaits[bucketOf(e.Duration)].Add(1)
+		k.okWaits[bucketOf(wait)].Add(1)
 	} else {
-		k.problemWaits[bucketOf(e.Duration)].Add(1)
+		k.problemWaits[bucketOf(wait)].Add(1)
 		if refused(e) {
 			k.refused.Add(1)
 		}
 	}
-	k.waitMicros.Add(e.Duration.Microseconds())
+	k.waitMicros.Add(wait.Microseconds())
 	k.sentBytes.Add(int64(e.SentBytes))
 	if e.ReceivedBytes > 0 {
 		k.receivedBytes.Add(int64(e.ReceivedBytes))
