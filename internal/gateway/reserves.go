@@ -107,5 +107,5 @@ func (v *giver) mayCount(read *session.Counted) bool {
 	forgiven := v.view.Forgiven
 	return v.view.MayHaveUndone(r) || v.view.Cutoff >= r.Fetch.At || // the session may have been forgotten, with its notices
 		slices.ContainsFunc(v.found.Doubts, cancels) || slices.ContainsFunc(v.found.TakeBacks, drops) ||
-		forgiven != nil && forgiven.Has(read.Subject) && (v.found.Missing || forgiven.From < v.found.Since)
+		forgiven != nil && forgiven.HasBesidesReserves(read.Subject, v.id) && (v.found.Missing || forgiven.From < v.found.Since)
 }

@@ -496,6 +496,22 @@ func TestReserveThatAFetchHasReplacedCountsOnlyIfItsGiverCancels(t *testing.T) {
 	})
 }
 
+func TestReserveThatAJoinBringsBackCountsOnlyIfItsGiverCancels(t *testing.T) {
+	withEachLoss(t, func(s *stage, next int, lose func()) {
+		cases := map[string]struct{ cancel, want string }{"kept": {"", "accepted"}, "cancelled": {"giver@ cancel 1", "stale_read"}}
+		tales := talesOf(s, next, cases)
+		for _, tale := range tales {
+			told := alterText + ", giver@ put notes@ y => stale_read"
+			tale.do(writeText + ", " + fmt.Sprintf(inReserve, told, "") + ", giver@ copy @, giver@ put begun@ x => accepted, " + cases[tale.name].cancel)
+		}
+		lose()
+		for _, tale := range tales {
+			want := cases[tale.name].want
+			tale.do("giver@ get @/s, @ put plan@ x key=j => " + want + ", giver@ put out@ x key=k => " + want)
+		}
+	})
+}
+
 func TestGiversOfManyReservesShareOneRollCall(t *testing.T) {
 	const children = 200
 	play(t, inParts(3), func(s *stage) {

@@ -161,6 +161,13 @@ func (f *Forgiven) Has(subject readgate.Subject) bool {
 	return f.isFull() || slices.ContainsFunc(f.reads, func(r forgivenRead) bool { return r.standsIn || r.Subject.Name == subject.Name })
 }
 
+// HasBesidesReserves is Has without the session's own reserves, which a join has brought back. Those count only if another of its reads does.
+func (f *Forgiven) HasBesidesReserves(subject readgate.Subject, session readgate.ID) bool {
+	return f.isFull() || slices.ContainsFunc(f.reads, func(r forgivenRead) bool {
+		return r.standsIn || r.Subject.Name == subject.Name && (r.reserve == nil || r.reserve.Giver != session)
+	})
+}
+
 func (f *Forgiven) isFull() bool {
 	return len(f.reads) >= maxForgiven || !f.isRoomy && len(f.reads) >= maxForgivenInVersion9
 }
