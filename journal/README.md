@@ -59,6 +59,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [vote-requests](vote-requests.md) | When may a candidate ask for votes? |
 | | [version 9](version-9.md), [version 10](version-10.md) | How does a build stop speaking the oldest version, and still serve beside the last release? |
 | | [the fixes of release 10](fixes-of-release-10.md) | What did they cost together, and how many did independent tests break? |
+| | [exact-excuses](exact-excuses.md) | When may the independent check pass a stale accept, and what were its needless rejections? |
 | | [clean-stops](clean-stops.md) | What can a pod that was evicted prove about its volume? |
 | | [containers](containers.md) | How do pods enrol, found a cluster, return, and find each other behind stale names? |
 | | [quotas](quotas.md) | How is one team kept from filling the disks, at no cost to the leader? |

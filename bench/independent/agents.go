@@ -288,7 +288,7 @@ func (s *Session) recover(o *Op, ws []Write) {
 
 // canaries keep knocking at every node, whatever state it is in.
 func (r *Run) canaries() {
-	for ; !r.stopping.Load(); nap(40, 60) {
+	for ; !r.stopping.Load(); r.rest(40, 60) {
 		for _, n := range r.cluster().nodes() {
 			r.work.Go(func() { r.sleeper(n) })
 			if chance(50) {
@@ -331,7 +331,7 @@ func (r *Run) sleeper(n *Node) {
 
 // racer reads a hot shard at one node while its own commit is in flight at another, and later commits again.
 func (r *Run) racer() {
-	for ; !r.stopping.Load(); nap(20, 40) {
+	for ; !r.stopping.Load(); r.rest(20, 40) {
 		r.work.Go(func() {
 			s := r.session("racer")
 			q := s.request(r.tag(), []Write{put("sleeper/"+r.tag(), "x\n")})
@@ -354,7 +354,7 @@ func (r *Run) racer() {
 
 // archivist sends old keys again, long after their sessions went idle.
 func (r *Run) archivist() {
-	for ; !r.stopping.Load(); nap(10, 30) {
+	for ; !r.stopping.Load(); r.rest(10, 30) {
 		r.mu.Lock()
 		if len(r.decided) == 0 {
 			r.mu.Unlock()

@@ -88,6 +88,7 @@ type world struct {
 	conf     Config
 	ops      []*Op
 	faults   []*Op
+	away     timeline
 	commits  map[int64]*commit
 	accepted []*commit
 	hist     map[string][]version
@@ -119,6 +120,7 @@ func check(ops []*Op) *Verdict {
 			ws[0].conf, ws[1].conf = *o.Conf, *o.Conf
 		case "fault":
 			w.faults = append(w.faults, o)
+		case "away":
 		case "trouble":
 			v.hold(o.Code, false, "at %.1f s: %s", float64(o.T0)/1e6, o.Note)
 		default:
@@ -130,6 +132,7 @@ func check(ops []*Op) *Verdict {
 		if i == 1 && (len(w.ops) == 0 || !w.restored(ws[0])) {
 			break
 		}
+		w.away = timelineOf(slices.DeleteFunc(slices.Clone(ops), func(o *Op) bool { return o.Epoch != i }))
 		w.keys()
 		w.order()
 		w.reads()
@@ -138,6 +141,8 @@ func check(ops []*Op) *Verdict {
 		w.feeds()
 		w.parallels()
 		w.doubts()
+		w.firstCopies()
+		w.merges()
 		w.arrivals()
 		w.answers()
 		w.availability()
@@ -467,12 +472,11 @@ func (w *world) moved(sess, name string, r read, pos int64) bool {
 type model struct {
 	reads    map[string][]read
 	seen     map[string]int64
-	maybe    map[string]bool    // a GET's answer was lost, so it may count as delivered
+	maybe    map[string][]*Op   // a GET's answer was lost, so it may count as delivered
 	past     map[string][]*Op   // every attempt to read each subject
 	ended    map[string][]int64 // versions of reads that a fetch has replaced
 	reserved map[string][]int64 // versions that its givers had replaced by MCP, and 0
 	refused  map[string]bool    // an unread_target has told of it; true if that read surely counts
-	again    map[string]bool    // a replayed one has
 	overlap  *Op                // a GET that raced the session's commit of the same Req
 	began    int64
 	pruned   bool
@@ -504,12 +508,12 @@ func (w *world) sessions() {
 		}
 	}
 	for _, o := range w.ops {
-		if o.Kind == "grounds" || slices.Contains([]string{"parallel", "doubt", "doubted", "uncancelled", "arrival", "arriving", "excuse", "team", "burst", "feed"}, o.Role) {
+		if o.Kind == "grounds" || slices.Contains([]string{"parallel", "doubt", "doubted", "uncancelled", "arrival", "arriving", "excuse", "team", "burst", "feed", "first", "merger"}, o.Role) {
 			continue
 		}
 		m := models[o.Sess]
 		if m == nil {
-			m = &model{reads: map[string][]read{}, seen: map[string]int64{}, maybe: map[string]bool{}, past: map[string][]*Op{}, ended: map[string][]int64{}, reserved: map[string][]int64{}, refused: map[string]bool{}, again: map[string]bool{}, began: o.T0}
+			m = &model{reads: map[string][]read{}, seen: map[string]int64{}, maybe: map[string][]*Op{}, past: map[string][]*Op{}, ended: map[string][]int64{}, reserved: map[string][]int64{}, refused: map[string]bool{}, began: o.T0}
 			models[o.Sess] = m
 		}
 		switch o.Kind {
@@ -527,7 +531,7 @@ func (w *world) sessions() {
 			if !o.reveals() {
 				m.clouded = m.clouded || o.Status != notSent
 				if o.Status == lost && o.Kind != "head" {
-					m.maybe[o.Shard] = true // with no proof by close, it replaces nothing
+					m.maybe[o.Shard] = append(m.maybe[o.Shard], o) // with no proof by close, it replaces nothing
 				}
 				continue
 			}
@@ -601,7 +605,6 @@ func (w *world) sessions() {
 					c := w.commits[o.Req]
 					v := w.version(name, w.ceiling(o.T1))
 					m.refused[name] = len(c.attempts) == 1 && !m.clouded && v.exists && v.pos <= w.floor(c.sent)
-					m.again[name] = m.again[name] || o.Replayed || c.answer != o
 				}
 			}
 		}
@@ -644,11 +647,7 @@ func (w *world) judge(m *model, c *commit, o *Op) {
 	for _, s := range o.Stale {
 		if s.Prefix == nil {
 			v := w.version(s.Shard, s.Current)
-			known := m.again[s.Shard] && w.version(s.Shard, s.Read).pos != s.Read && w.absentSince(s)
-			if known {
-				w.Notes["KNOWN replay-names-no-version"]++
-			}
-			w.hold("409 is true", v.pos == s.Current && s.Read < s.Current && (known || w.version(s.Shard, s.Read).pos == s.Read) && (v.by == nil || v.by.sent <= o.T1), "%s has no such versions: %v", s.Shard, o)
+			w.hold("409 is true", v.pos == s.Current && s.Read < s.Current && w.version(s.Shard, s.Read).pos == s.Read && (v.by == nil || v.by.sent <= o.T1), "%s has no such versions: %v", s.Shard, o)
 		} else {
 			ch := w.changes[*s.Prefix]
 			i := sort.Search(len(ch), func(i int) bool { return ch[i].pos > s.Read })
@@ -753,16 +752,15 @@ func (w *world) judgeAccept(m *model, c *commit, o *Op) {
 			}
 			continue
 		}
-		if w.version(wr.Shard, c.pos-1).exists {
-			if m.maybe[wr.Shard] && !fetched {
-				w.Notes["EXCEPT R6/kb9: a lost answer permitted a write"]++
-			}
-			w.hold("no unread target", m.maybe[wr.Shard] || fetched, "%s was not fetched: %v", wr.Shard, o)
+		if exists := w.version(wr.Shard, c.pos-1).exists; exists && !fetched {
+			w.excuse("no unread target", when(w.permitted(m.maybe[wr.Shard], wr.Shard, c), lostAnswer), "%s was not fetched: %v", wr.Shard, o)
+		} else if exists {
+			w.hold("no unread target", true, "")
 		}
 		m.reads[wr.Shard] = []read{{ver: c.pos, fetched: true}}
 	}
 	w.Notes["accepted commits in scope "+o.Scope]++
-	if decision || !blind || slices.ContainsFunc(o.Writes, func(wr Write) bool { return m.maybe[wr.Shard] }) {
+	if decision || !blind || slices.ContainsFunc(o.Writes, func(wr Write) bool { return m.maybe[wr.Shard] != nil }) {
 		m.decide()
 	}
 	if o.Scope == "commit" {
@@ -809,7 +807,7 @@ func (w *world) availability() {
 			if o.T1 > f.T1+5*second {
 				break
 			}
-			if o.T0 < f.T0 || o.T0 > f.T1 || slices.Contains(f.Down, o.Node) || o.Kind == "backup" {
+			if o.T0 < f.T0 || o.T0 > f.T1 || slices.Contains(f.Down, o.Node) || o.Kind == "backup" || o.How == "abandoned" {
 				continue
 			}
 			if asked++; o.failed() {
@@ -836,7 +834,7 @@ func (w *world) availability() {
 		} else if asked > 0 {
 			w.hold("outage", gap < 4*second, "%s", line)
 			if slices.Contains([]string{"kill", "cut", "pause", "power", "long-cut"}, f.Note) {
-				w.hold("failover in 0.7 s", gap < 700e3+2*slack, "%s", line)
+				w.hold("failover in 0.7 s", gap < 700e3+200e3, "%s", line)
 			}
 			w.Notes["requests that failed on spared nodes: "+f.Note] += refused
 		}

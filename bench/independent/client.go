@@ -39,6 +39,7 @@ type manner struct {
 	during func()        // is called once the first bytes are written
 	behind string        // a whole request to pipeline it behind, whose answer is read and dropped
 	conn   string        // as Op.Conn
+	from   string        // if not empty, the client's address, on a connection of its own
 	breaks bool          // the rest is never sent
 	haste  time.Duration // if not 0, it gives up so long after the request was written
 	drop   string        // "tls" or "raw": the answer is left unread, and the connection closed in that way
@@ -78,12 +79,16 @@ func (n *Node) doWithin(limit time.Duration, method, path string, h header, body
 	}
 	end := time.Now().Add(limit)
 	p.mu.Lock()
-	if k := len(p.idle); k > 0 && m.conn == "" {
+	if k := len(p.idle); k > 0 && m.conn == "" && m.from == "" {
 		c, p.idle = p.idle[k-1], p.idle[:k-1]
 	}
 	p.mu.Unlock()
 	if c == nil {
-		raw, err := net.DialTimeout("tcp", n.ip+agentPort, 1500*time.Millisecond)
+		dialer := net.Dialer{Timeout: 1500 * time.Millisecond}
+		if m.from != "" {
+			dialer.LocalAddr = &net.TCPAddr{IP: net.ParseIP(m.from)}
+		}
+		raw, err := dialer.Dial("tcp", n.ip+agentPort)
 		if err != nil {
 			return answer{status: notSent, err: err.Error()}
 		}
@@ -159,7 +164,7 @@ func (n *Node) doWithin(limit time.Duration, method, path string, h header, body
 		return answer{status: lost, err: err.Error(), wrote: wrote}
 	}
 	came := c.s.came
-	if resp.Close || m.conn != "" {
+	if resp.Close || m.conn != "" || m.from != "" {
 		c.Close()
 	} else {
 		p.mu.Lock()

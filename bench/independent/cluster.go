@@ -22,6 +22,12 @@ const (
 	peerPort  = ":22100"
 )
 
+// Half a request's head casts a doubt on every commit from its address (half-head-at-balancer-rejects-fleet). Were that the other agents'
+// address, all their replaced reads would count all the time, and no retry would test its dating. So such clients take turns at these.
+const loners = 32
+
+func lonerIP(i int) string { return fmt.Sprint("10.91.0.", 200+i%loners) }
+
 type Node struct {
 	ID           int // its number in the cluster
 	Host         int // its number in the record, which differs only for a twin
@@ -71,6 +77,9 @@ func makeNetwork() {
 	must(syscall.Mount("tmpfs", "/run/netns", "tmpfs", 0, ""))
 	must(syscall.Mount("tmpfs", "/dev/shm", "tmpfs", 0, "")) // the nodes' notes end with the scenario
 	must(sh("link set lo up\nlink add name br0 address 02:00:00:00:00:fe type bridge\naddr add "+clientIP+"/16 dev br0\nlink set br0 up\n", "ip", "-batch", "-"))
+	for i := range loners {
+		must(sh("", "ip", "addr", "add", lonerIP(i)+"/16", "dev", "br0"))
+	}
 	must(os.WriteFile("/proc/sys/net/ipv4/tcp_tw_reuse", []byte("1"), 0)) // of this namespace, whose clients use many ports
 }
 
@@ -163,6 +172,8 @@ func (c *Cluster) start(ns ...*Node) {
 		cmd := exec.Command("ip", "netns", "exec", n.ns, n.program(c.bin), "node", "--config", filepath.Join(n.home, "node.toml"))
 		cmd.Stdout, cmd.Stderr = log, log
 		must(cmd.Start())
+		c.run.returns(n, dead)
+		c.run.returns(n, paused)
 		log.Close()
 		done, meant := make(chan struct{}), new(atomic.Bool)
 		n.cmd, n.done, n.meant = cmd, done, meant
@@ -171,6 +182,7 @@ func (c *Cluster) start(ns ...*Node) {
 			if err := cmd.Wait(); !meant.Load() && (!c.run.mayExit.Load() || cmd.ProcessState.ExitCode() != 1) {
 				c.run.trouble("crash", "node %s exited by itself: %v", n.ns, err)
 			}
+			c.run.exited(n)
 			close(done)
 		}()
 	}
@@ -188,7 +200,14 @@ func (n *Node) running() bool {
 func (c *Cluster) signal(sig syscall.Signal, ns ...*Node) {
 	c.run.logf("  %v %v", sig, ids(ns))
 	for _, n := range ns {
-		_ = n.cmd.Process.Signal(sig)
+		if sig == syscall.SIGSTOP {
+			c.run.leaves(n, paused)
+		} else if sig != syscall.SIGCONT {
+			c.run.leaves(n, dead)
+		}
+		if _ = n.cmd.Process.Signal(sig); sig == syscall.SIGCONT {
+			c.run.returns(n, paused)
+		}
 	}
 }
 
@@ -245,7 +264,9 @@ func (c *Cluster) filter(r rules) {
 		}
 		wg.Go(func() {
 			set := "flush ruleset\ntable inet faults {\nchain in {\ntype filter hook input priority 0;\n" + strings.Join(r[n], "\n") + "\n}\n}\n"
+			lift := c.noteRules(n, r[n])
 			must(sh(set, "ip", "netns", "exec", n.ns, "nft", "-f", "-"))
+			lift()
 		})
 	}
 	wg.Wait()

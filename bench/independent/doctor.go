@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"regexp"
 	"slices"
@@ -126,7 +127,56 @@ func ofLong(match func(o *Op, fetched map[string]bool, copied bool) bool) func(*
 	}
 }
 
+// ofMerger changes the one attempt of an accepted PUT of a declared shard.
+func ofMerger(shard string, change func(o *Op)) func(*forger) bool {
+	return func(f *forger) bool {
+		return line(func(o *Op) bool { return o.Since != 0 && accepted(o) && f.attempts[o.Req] == 1 && writes(o, shard) }, func(o *Op) {
+			o.Writes = slices.Clone(o.Writes)
+			change(o)
+		})(f)
+	}
+}
+
+// ofFirstCopy forges an accept for the retry after an abandoned copy, away from any fault.
+func ofFirstCopy(kind string) forgery {
+	return forgery{"a retry gains from a new read: " + kind, "first copy: " + kind, func(f *forger) bool {
+		abandoned := map[int64]*Op{}
+		for _, o := range f.ops {
+			if o.How == "abandoned" && o.Q == kind && o.Status == lost && f.attempts[o.Req] == 2 && !f.near(o) {
+				abandoned[o.Req] = o
+			}
+		}
+		once := *f
+		once.attempts = map[int64]int{}
+		for req := range abandoned {
+			once.attempts[req] = 1
+		}
+		return accept(func(o *Op) bool { return o.Code == "stale_read" && !f.near(o) })(&once)
+	}}
+}
+
+func init() {
+	for _, kind := range slices.Sorted(maps.Keys(sights())) {
+		forgeries = append(forgeries, ofFirstCopy(kind))
+	}
+}
+
 var forgeries = []forgery{
+	{"a merge loses an acknowledged line", "content", ofMerger("decl/log", func(o *Op) { o.Writes[0].Text += "and one more\n" })},
+	{"a merge stores a rejected line", "content", ofMerger("decl/log", func(o *Op) { o.Status, o.Code, o.Ver = 409, "stale_read", -1 })},
+	{"a merge stores a line that nobody sent", "content", ofMerger("decl/log", func(o *Op) { o.Writes[0].Text = "" })},
+	{"a merge reorders two lines", "content", func(f *forger) bool {
+		var pair []*Op
+		for range 2 {
+			ofMerger("decl/log0", func(o *Op) { o.Since, pair = 0, append(pair, o) })(f)
+		}
+		if len(pair) == 2 {
+			pair[0].Writes[0], pair[1].Writes[0] = pair[1].Writes[0], pair[0].Writes[0]
+		}
+		return len(pair) == 2
+	}},
+	{"a merge loses an amount", "content", ofMerger("decl/sum", func(o *Op) { o.Writes[0].N++ })},
+	{"a merge overwrites another's entry", "write fits: edit", ofMerger("decl/list", func(o *Op) { o.Writes[0].Edits = []Edit{{"- T0 is held by t0;", "-"}} })},
 	{"one of over 300 reads is missed", "2 reads current", ofLong(func(_ *Op, fetched map[string]bool, copied bool) bool { return len(fetched) > 300 && !copied })},
 	{"a fork loses a read", "2 reads current", ofLong(func(_ *Op, fetched map[string]bool, copied bool) bool { return copied && len(fetched) < 30 })},
 	{"the record of commits lacks a read", "read set on record", line(func(o *Op) bool { return o.Kind == "grounds" && !o.More && len(o.Stale) > 64 }, func(o *Op) { o.Stale = o.Stale[1:] })},
@@ -375,6 +425,7 @@ func doctor(paths []string) (caught, tried int) {
 		}
 		left = unfit
 	}
+	caught, tried = nearMisses(caught, tried)
 	for _, g := range left {
 		fmt.Printf("doctored: %-40s not tried, as no record had a line for it\n", g.what)
 	}

@@ -1,17 +1,17 @@
 package main
 
 import (
-	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"syscall"
 )
 
 // doubt holds a decided read of a busy shard, and plans from it alone. Nothing that follows may excuse that read:
 // not a fetch after the commit was first sent, nor an MCP read that it cancelled.
 func (r *Run) doubt() {
-	for ; !r.stopping.Load(); nap(20, 40) {
+	for ; !r.stopping.Load(); r.rest(20, 40) {
 		r.work.Go(func() {
 			s, shard, n := r.session("doubt"), fmt.Sprint("par/", rand.IntN(12)), pick(r.cluster().nodes())
 			if chance(20) { // a lost answer must permit no write
@@ -43,51 +43,47 @@ func (r *Run) doubt() {
 	}
 }
 
+// names reports whether a rejection named a read.
+func names(rejection, read *Op) bool {
+	return rejection != nil && slices.ContainsFunc(rejection.Stale, func(s Stale) bool { return s.Shard == read.Shard && s.Read == read.Ver })
+}
+
 func (w *world) doubts() {
-	first, notice, rejected := map[string]*Op{}, map[string]*Op{}, map[string]bool{}
+	type story struct{ plan, rejection, again, notice *Op }
+	stories := map[string]story{}
 	for _, o := range w.ops {
-		if o.Role == "doubt" && o.Kind == "probe" && o.Want[0] == "202" {
-			notice[o.Sess] = o
-		} else if o.Role == "doubt" && o.Code == "stale_read" {
-			rejected[o.Sess] = true
+		if o.Role != "doubt" {
+			continue
 		}
-		if o.Role == "doubt" && o.reveals() && first[o.Sess] == nil {
-			first[o.Sess] = o
+		s := stories[o.Sess]
+		switch {
+		case o.Kind == "probe" && o.Want[0] == "202":
+			s.notice = o
+		case o.Code == "stale_read":
+			s.rejection = o
+		case o.reveals() && s.plan == nil:
+			s.plan = o
+		case o.reveals() || o.Kind == "probe":
+			s.again = o
 		}
+		stories[o.Sess] = s
 	}
 	for _, c := range w.commits {
 		o := c.op()
-		if o.Role != "doubted" && o.Role != "uncancelled" {
+		if o.Role != "doubted" && o.Role != "uncancelled" || o.Scope == "commit" { // its first commit may have retired the read
 			continue
 		}
-		g := first[o.Sess]
-		stale := c.pos != 0 && w.version(g.Shard, c.pos-1).pos > g.Ver
+		s := stories[o.Sess]
 		if o.failed() && c.answer != nil && c.answer.Status == 409 {
 			w.Notes["retries after a failure and a fetch that were rejected"]++
 		}
-		if stale && o.Scope != "commit" {
-			shape, lead := "retry", o
-			if o.Role == "uncancelled" {
-				shape, lead = "cancellation", notice[o.Sess]
-			}
-			known(shape, lead, c, map[string]any{"rejected": rejected[o.Sess]})
-		}
-		switch {
-		case o.Scope == "commit": // its first commit may have retired the read
-		case stale && o.Role == "uncancelled" && rejected[o.Sess]:
-			w.Notes["KNOWN kb11: accepted after a failed cancellation, and another commit was rejected for that read"]++
-		case stale && o.Role == "uncancelled" && notice[o.Sess].Status == notSent:
-			w.Notes["KNOWN kb11: accepted after a cancellation that reached no node"]++
-		case stale && o.Role == "uncancelled":
-			w.hold("failed cancellation", false, "the notice was %v: %v", notice[o.Sess], c.answer)
-		case stale && o.failed() && rejected[o.Sess]:
-			w.Notes["KNOWN kb7: a retry passed after another commit was rejected for that read"]++
-		case stale && o.Status == notSent:
-			w.Notes["KNOWN commit-delayed-in-network: a retry passed whose first copy reached no node"]++
-		case stale && o.failed():
-			w.hold("retry after a failure", false, "its first copy was %v: %v", o, c.answer)
+		switch stale, named := c.pos != 0 && w.version(s.plan.Shard, c.pos-1).pos > s.plan.Ver, names(s.rejection, s.plan); {
+		case !stale || !w.shows(s.again, s.plan.Shard, c):
+			w.hold("cancels and retries", !stale, "it had read %v, and then %v: %v", s.plan, s.again, c.answer)
+		case s.notice != nil:
+			w.excuse("cancels and retries", w.away.lostNotice(s.notice, c.attempts, named), "the notice was %v: %v", s.notice, c.answer)
 		default:
-			w.hold("cancels and retries", !stale, "it had read %v: %v", g, c.answer)
+			w.excuse("retry after a failure", w.away.staleRetry(c.attempts, s.again, when(named, hiddenCopy)), "its first copy was %v: %v", o, c.answer)
 		}
 	}
 }
@@ -120,12 +116,3 @@ func (f *fault) powerCut(ns ...*Node) {
 }
 
 func (n *Node) notes() string { return "/dev/shm/" + n.ns }
-
-// known prints a stale accept of a known shape if $SHAPES is set, for shapes.py to hold against the bug's exact conditions.
-func known(shape string, first *Op, c *commit, more map[string]any) {
-	if os.Getenv("SHAPES") != "" {
-		more["shape"], more["first"], more["copies"], more["answer"] = shape, first, c.attempts, c.answer
-		b, _ := json.Marshal(more)
-		fmt.Printf("SHAPE %s\n", b)
-	}
-}

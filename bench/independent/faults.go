@@ -283,6 +283,8 @@ var faults = map[string]func(f *fault){
 		f.op.Slow = ids(f.victims)
 		set := "table inet answers {\nchain in {\ntype filter hook input priority 0;\n"
 		for _, n := range f.victims {
+			f.run.leaves(n, unspoken)
+			defer f.run.returns(n, unspoken)
 			set += "ip saddr " + n.ip + " tcp sport 22000 meta length > 100 drop\n"
 		}
 		must(sh(set+"}\n}\n", "nft", "-f", "-")) // in the scenario's own namespace

@@ -24,7 +24,12 @@ func (f *fault) freeze(on bool, ns ...*Node) {
 		if stalled.Store(n.home, true); !on {
 			defer stalled.Delete(n.home)
 		}
-		must(sh("", "fsfreeze", map[bool]string{true: "-f", false: "-u"}[on], n.home))
+		if on {
+			f.run.leaves(n, frozen)
+		}
+		if must(sh("", "fsfreeze", map[bool]string{true: "-f", false: "-u"}[on], n.home)); !on {
+			f.run.returns(n, frozen)
+		}
 	}
 }
 

@@ -238,16 +238,17 @@ func checkLedger(ops []*Op) *Verdict {
 		return observed, enforced
 	}
 	type mind struct {
-		reads    []heldRead
-		seen     map[string]int64
-		maybe    map[string]*Op
-		since    int64 // when its memory began: the answer to its last reset, or its first request
-		wasReset bool
-		pruned   int64
-		streak   int
-		last     []*Op
+		reads      []heldRead
+		seen       map[string]int64
+		unanswered []*Op // fetches
+		between    []*Op // fetches that may have followed an accept in scope commit
+		since      int64 // when its memory began: the answer to its last reset, or its first request
+		wasReset   bool
+		pruned     int64
+		streak     int // attempts that replaced reads have cost since its last accept
+		last       []*Op
 	}
-	minds := map[string]*mind{}
+	minds, away := map[string]*mind{}, timelineOf(ops)
 	observedAccepts, wouldReject := 0, 0
 	for _, o := range ops {
 		if o.Sess == "" || o.Role == "audit" {
@@ -255,7 +256,7 @@ func checkLedger(ops []*Op) *Verdict {
 		}
 		m := minds[o.Sess]
 		if m == nil {
-			m = &mind{seen: map[string]int64{}, maybe: map[string]*Op{}, since: o.T0}
+			m = &mind{seen: map[string]int64{}, since: o.T0}
 			minds[o.Sess] = m
 		}
 		before := m.last
@@ -264,11 +265,11 @@ func checkLedger(ops []*Op) *Verdict {
 		case "reset":
 			if o.Status == 204 {
 				m.reads, m.since, m.wasReset, m.pruned = nil, o.T1, true, 0
-				clear(m.maybe)
+				m.unanswered, m.between = nil, nil
 			}
 		case "get", "drop":
-			if o.Status == lost {
-				m.maybe[o.Shard] = o
+			if o.Status == lost && o.Kind == "get" {
+				m.unanswered = append(m.unanswered, o)
 			}
 			if w := writer(o); w != nil {
 				v.hold("3 never backward", o.Ver >= m.seen[o.Shard], "it had seen %d: %v", m.seen[o.Shard], o)
@@ -289,6 +290,7 @@ func checkLedger(ops []*Op) *Verdict {
 				continue
 			}
 			sent := e.copies[first].T0
+			reached := slices.DeleteFunc(slices.Clone(e.copies), func(c *Op) bool { return c.Status == 401 })
 			if o.Replayed && o.outcome() { // it was decided at some time since, so a fetch meanwhile may have replaced what it was checked against
 				m.reads = slices.DeleteFunc(slices.Clone(m.reads), func(r heldRead) bool {
 					return r.at.T1 < sent && slices.ContainsFunc(m.reads, func(x heldRead) bool { return x.shard == r.shard && x.at.T0 > sent })
@@ -317,7 +319,7 @@ func checkLedger(ops []*Op) *Verdict {
 						stale = append(stale, r)
 					}
 				}
-				silent := false
+				silent, loss := false, (*Op)(nil)
 				for i, l := range losses {
 					if i+1 < len(losses) && losses[i+1].Ver < e.pos || e.pos < l.Ver || m.since > l.T0 && m.wasReset {
 						continue
@@ -327,7 +329,7 @@ func checkLedger(ops []*Op) *Verdict {
 						return p.T0 > l.T0 && p.T1 < kind["lift"][lifted].T0 && !p.failed() && p.Status != 401 && p.Kind != "reset"
 					})
 					if v.hold("4 quarantine", !heard, "after the loss at %d: %v", l.Ver, o) && m.since < l.T0 {
-						silent = true
+						silent, loss = true, l
 					}
 				}
 				v.hold("4 pruned stays so", m.pruned == 0 || m.pruned > sent || silent || o.wouldReject(), "%v", o)
@@ -336,19 +338,32 @@ func checkLedger(ops []*Op) *Verdict {
 				}) && !slices.ContainsFunc(stale, func(r heldRead) bool {
 					return slices.ContainsFunc(m.reads, func(x heldRead) bool { return x.at == r.at })
 				})
+				// refetch is the session's first fetch, since the first copy, of the version that the commit was accepted on.
+				refetch := func(shard string) *Op {
+					i := slices.IndexFunc(before, func(p *Op) bool {
+						return p.Kind == "get" && p.Shard == shard && p.T0 > sent && writer(p) != nil && writer(p) == head(shard, e.pos)
+					})
+					if i < 0 {
+						return nil
+					}
+					return before[i]
+				}
 				switch {
 				case len(stale) == 0 || o.wouldReject():
 					v.hold("2 reads current", true, "")
-				case silent:
-					v.Notes["KNOWN silent-agent-commits-after-lift"]++
-				case retried && !slices.ContainsFunc(kind["fault"], func(f *Op) bool { return f.Note != "calm" && f.T0 < o.T1 && f.T1+second > sent }):
-					v.hold("2 reads current: retry with no fault", false, "%s@%d: first %v, then %v", stale[0].shard, stale[0].by.pos, e.copies[first], o)
-				case retried && !slices.ContainsFunc(stale, func(r heldRead) bool { return !r.named }):
-					v.Notes["KNOWN kb7: another commit was rejected for that read"]++
-				case retried && m.streak >= 2:
-					v.Notes["KNOWN kb7: two attempts lost in a row"]++
+				case silent && !slices.ContainsFunc(stale, func(r heldRead) bool { return r.at.T0 > loss.T1 || r.at.Ver >= loss.Ver }):
+					v.Notes[silentAgent]++
 				case retried:
-					v.hold("2 reads current: retry", false, "%s@%d: first %v, then %v", stale[0].shard, stale[0].by.pos, e.copies[first], o)
+					why := ""
+					for _, r := range stale {
+						if why = ""; refetch(r.shard) != nil {
+							why = away.staleRetry(reached, refetch(r.shard), cmp.Or(when(r.named, hiddenCopy), when(m.streak >= 2, twoSetbacks)))
+						}
+						if why == "" {
+							break
+						}
+					}
+					v.excuse("2 reads current: retry", why, "%s@%d: first %v, then %v", stale[0].shard, stale[0].by.pos, e.copies[first], o)
 				default:
 					v.hold("2 reads current", false, "%s@%d: %v", stale[0].shard, stale[0].by.pos, o)
 				}
@@ -356,14 +371,16 @@ func checkLedger(ops []*Op) *Verdict {
 				for _, w := range o.Writes {
 					had := slices.ContainsFunc(e.held, func(r heldRead) bool { return r.shard == w.Shard })
 					unseen := w.Op == "append" && (!had || slices.ContainsFunc(stale, func(r heldRead) bool { return r.shard == w.Shard }))
-					if !had && head(w.Shard, e.pos) != nil && !o.wouldReject() && (w.Op != "append" || o.Scope != "session") {
-						if p := m.maybe[w.Shard]; p != nil && p.Status > 0 {
-							v.Notes["a fetch between two copies permitted a later write, in scope commit"]++
-						} else if p != nil && p.Kind == "get" {
-							v.Notes["KNOWN kb9?: a lost answer permitted a write"]++
-						} else {
-							v.hold("6 no unread target", false, "%s, dropped %v: %v", w.Shard, p, o)
+					if h := head(w.Shard, e.pos); !had && h != nil && !o.wouldReject() && (w.Op != "append" || o.Scope != "session") {
+						why := when(slices.ContainsFunc(m.unanswered, func(p *Op) bool {
+							return p.Shard == w.Shard && slices.ContainsFunc(h.copies, func(c *Op) bool { return c.T0 < p.T1 }) && away.unwitnessed(p, e.copies)
+						}), lostAnswer)
+						if slices.ContainsFunc(m.between, func(p *Op) bool { return p.Shard == w.Shard && writer(p) == h }) {
+							why = "a fetch between two copies permitted a later write, in scope commit"
+						} else if f := refetch(w.Shard); f != nil && why == "" {
+							why = away.staleRetry(reached, f, hiddenBlind)
 						}
+						v.excuse("6 no unread target", why, "%s: first %v, then %v", w.Shard, e.copies[first], o)
 					}
 					if m.seen[w.Shard] = max(m.seen[w.Shard], e.pos); !unseen {
 						m.reads = slices.DeleteFunc(slices.Clone(m.reads), func(r heldRead) bool { return r.shard == w.Shard && r.by.pos < e.pos })
@@ -374,10 +391,10 @@ func checkLedger(ops []*Op) *Verdict {
 					blind = blind || unseen
 				}
 				if m.streak = 0; o.Scope == "commit" {
-					clear(m.maybe)
+					m.unanswered, m.between = nil, nil
 					for _, r := range m.reads { // a fetch since its first copy may have followed the accept, and so still counts
 						if r.at.T0 > sent && r.at.Kind == "get" {
-							m.maybe[r.shard] = r.at
+							m.between = append(m.between, r.at)
 						}
 					}
 					m.reads = nil
@@ -386,7 +403,7 @@ func checkLedger(ops []*Op) *Verdict {
 			if o.Code == "stale_read" && !o.Replayed && slices.ContainsFunc(o.Stale, func(s Stale) bool { return m.seen[s.Shard] > s.Read }) && last > first {
 				v.Notes["retries that were rejected in spite of a newer fetch"]++
 			}
-			if o.Status == 409 {
+			if o.Code == "stale_read" && !slices.ContainsFunc(o.Stale, func(s Stale) bool { return m.seen[s.Shard] <= s.Read }) { // replaced reads alone have cost it
 				m.streak++
 			}
 			for i := range m.reads {

@@ -137,13 +137,14 @@ func main() {
 	families := flag.Int("families", 6, "families of long sessions in each scenario")
 	ballast := flag.Int("ballast", 30, "the percentage of the other sessions that keep to a node, and are made long by reads of shards that never change")
 	think := flag.Int("think", 6, "their mean think time, in ms")
+	pace := flag.Int("pace", 1, "how many times longer to wait between the probes that start by the clock")
 	tmpfs := flag.Bool("tmpfs", false, "keep the nodes' data in memory, so that syncs are quick and the load is higher")
 	together := flag.Int("together", 2, "scenarios at once")
 	recheck := flag.Bool("check", false, "the argument is a record: check it again")
 	doctored := flag.Bool("doctor", false, "the arguments are clean records: doctor them, and expect violations")
 	inside := flag.Bool("inside", false, "internal: run one scenario in these namespaces")
 	flag.Parse()
-	if flag.NArg() == 0 {
+	if flag.NArg() == 0 && !*doctored {
 		must(fmt.Errorf("usage: promises [flags] READGATE-BINARY"))
 	}
 	arg, err := filepath.Abs(flag.Arg(0))
@@ -165,7 +166,7 @@ func main() {
 			must(fmt.Errorf("-inside is only for the kit's own namespaces"))
 		}
 		sc := scenarios[*names]
-		sc.agents, sc.think, sc.tmpfs, sc.families, sc.ballast = *agents, *think, *tmpfs, *families, *ballast
+		sc.agents, sc.think, sc.tmpfs, sc.families, sc.ballast, sc.pace = *agents, *think, *tmpfs, *families, *ballast, *pace
 		if *faultList != "" {
 			sc.faults, sc.afterRestore = strings.Split(*faultList, ","), nil
 			if slices.ContainsFunc(sc.faults, func(f string) bool { return strings.Contains(f, "backup") }) {
@@ -210,7 +211,7 @@ func main() {
 			defer log.Close()
 			// The namespaces, and every process in them, end with this child.
 			cmd := exec.Command("unshare", "--net", "--mount", "--pid", "--fork", "--mount-proc", "--kill-child", self, "-inside",
-				"-run", name, "-faults", *faultList, "-out", dir, "-old", *oldBin, "-agents", fmt.Sprint(*agents), "-think", fmt.Sprint(*think), "-families", fmt.Sprint(*families), "-ballast", fmt.Sprint(*ballast), fmt.Sprint("-tmpfs=", *tmpfs), arg)
+				"-run", name, "-faults", *faultList, "-out", dir, "-old", *oldBin, "-agents", fmt.Sprint(*agents), "-think", fmt.Sprint(*think), "-families", fmt.Sprint(*families), "-ballast", fmt.Sprint(*ballast), "-pace", fmt.Sprint(*pace), fmt.Sprint("-tmpfs=", *tmpfs), arg)
 			cmd.Stdout, cmd.Stderr = log, log
 			cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 			runErr := cmd.Run()

@@ -11,7 +11,7 @@ import (
 // parallel reads two shards in a new session, then sends up to four commits and a fetch at once, through any nodes.
 // Each commit is retried with its key until it has an outcome.
 func (r *Run) parallel() {
-	for ; !r.stopping.Load(); nap(30, 60) {
+	for ; !r.stopping.Load(); r.rest(30, 60) {
 		r.work.Go(func() {
 			s := r.session("parallel")
 			k := rand.IntN(12)
@@ -35,7 +35,7 @@ func (r *Run) parallel() {
 
 // blind is rejected, tries once to read again, and commits whatever came of that.
 func (r *Run) blind() {
-	for ; !r.stopping.Load(); nap(40, 80) {
+	for ; !r.stopping.Load(); r.rest(40, 80) {
 		r.work.Go(func() {
 			s := r.session("canary")
 			s.get("flip/0")
@@ -73,29 +73,28 @@ func (w *world) parallels() {
 			foreign, overtaker := false, (*commit)(nil)
 			for v := w.version(g.Shard, c.pos-1); v.pos > g.Ver; v = w.version(g.Shard, v.pos-1) {
 				foreign = foreign || v.by.op().Sess != o.Sess
-				if v.by.op().Sess == o.Sess && v.by.sent > c.sent && (overtaker == nil || v.by.sent > overtaker.sent) {
+				if v.by.op().Sess == o.Sess && overtaker == nil {
 					overtaker = v.by
 				}
 			}
-			if o.Scope == "commit" && sibling != nil && foreign && !w.version(wr.Shard, c.pos-1).exists {
-				known("late create", c.first(), c, map[string]any{"sibling": sibling.first()})
-				w.Notes["EXCEPT B6/KB12: a late parallel create went unchecked"]++
+			creates := !slices.ContainsFunc(o.Writes, func(wr Write) bool { return w.version(wr.Shard, c.pos-1).exists })
+			if o.Scope == "commit" && sibling != nil && foreign && creates {
+				why := lateCreate
+				if slices.ContainsFunc(c.attempts, w.precedes(sibling)) {
+					why = w.away.misdated(c.attempts, w.precedes(sibling), hiddenSibling)
+				}
+				w.excuse("12 parallel: stale", why, "it came before its sibling was accepted at %d: first %v, then %v", sibling.pos, c.first(), c.answer)
 				continue
 			}
 			w.hold("12 parallel: stale", !foreign, "%s@%d was moved by another session: %v", g.Shard, g.Ver, c.answer)
 			if overtaker == nil || wr.Op != "put" || wr.Shard != g.Shard {
 				continue
 			}
-			known("sibling", c.first(), c, map[string]any{"sibling": overtaker.first()})
-			// The sibling was first sent after this PUT, so it was decided after this one's first byte.
-			switch lag := overtaker.sent - cmp.Or(c.first().Wrote, c.answer.T1); {
-			case slices.ContainsFunc(c.attempts, (*Op).failed):
-				w.Notes["EXCEPT R17/KB7: a retried PUT overwrote a sibling that was sent after its first attempt"]++
-			case lag <= 0:
-			case w.stalled(c.first().Node, c.sent, c.answer.T1):
-				w.Notes["KNOWN R17: a PUT waited at a stalled node, and overwrote a sibling"]++
-			case w.hold("12 parallel: lost", lag < 100e3+slack, "it overwrote a sibling that was sent %d ms after it: %v", lag/1000, c.answer):
-				w.Notes["EXCEPT R17/KB8: a PUT overwrote a sibling that was sent just after its last byte"]++
+			if slices.ContainsFunc(c.attempts, w.precedes(overtaker)) {
+				w.excuse("12 parallel: lost", w.away.misdated(c.attempts, w.precedes(overtaker), hiddenSibling),
+					"it came before the sibling that it overwrote was accepted at %d: first %v, then %v", overtaker.pos, c.first(), c.answer)
+			} else {
+				w.hold("12 parallel: lost", true, "")
 			}
 		}
 	}
@@ -121,5 +120,5 @@ func (w *world) parallels() {
 
 // first is the attempt whose bytes left first.
 func (c *commit) first() *Op {
-	return slices.MinFunc(c.attempts, func(a, b *Op) int { return cmp.Compare(cmp.Or(a.Wrote, a.T1), cmp.Or(b.Wrote, b.T1)) })
+	return slices.MinFunc(c.attempts, func(a, b *Op) int { return cmp.Compare(a.left(), b.left()) })
 }

@@ -21,7 +21,7 @@ const second = int64(1e6) // times are microseconds since the run began
 
 // Op is one line of the record: a request with its answer, or something that the harness did.
 type Op struct {
-	Kind   string // get head diff list part search feed session reset fork commit probe | issue revoke use | config fault backup trouble
+	Kind   string // get head diff list part search feed session reset fork commit probe | issue revoke use | config fault away backup trouble
 	Epoch  int    `json:",omitempty"` // 1 after a restore
 	T0, T1 int64
 	Wrote  int64  `json:",omitempty"` // when the kernel had its first bytes

@@ -17,6 +17,7 @@ import (
 type scenario struct {
 	nodes, replicas                                int
 	agents, think                                  int // think is in milliseconds
+	pace                                           int // stretches the time between probes
 	ballast                                        int // the percentage of other sessions that are made long
 	families                                       int // of long sessions
 	hot                                            int // more agents, who all write one shard
@@ -52,6 +53,7 @@ type Run struct {
 	gaveUp   atomic.Bool
 	mayExit  atomic.Bool // a fault has made disks fail
 	stuck    bool
+	absences absences
 
 	holders   []identity
 	launchers map[string]string
@@ -67,6 +69,9 @@ type Run struct {
 func (r *Run) cluster() *Cluster { return r.current.Load() }
 func (r *Run) now() int64        { return time.Since(r.began).Microseconds() }
 func (r *Run) tag() string       { return fmt.Sprint("t", r.ids.Add(1)) }
+
+// rest comes between two probes. They start by the clock, however slow the answers are, so a small machine needs fewer.
+func (r *Run) rest(lo, hi int) { nap(lo*r.sc.pace, hi*r.sc.pace) }
 
 func (r *Run) logf(format string, a ...any) {
 	fmt.Printf("%s %6.2f %s\n", time.Now().UTC().Format("15:04:05.000"), float64(r.now())/1e6, fmt.Sprintf(format, a...))
@@ -134,6 +139,8 @@ func (r *Run) load(faults []string) {
 	}
 	if !r.sc.old && r.cluster().epoch == 0 {
 		r.startTeams()
+		r.startMergers()
+		r.work.Go(r.firstCopies)
 	}
 	for i := range r.sc.families {
 		r.work.Go(func() { r.family(i) })
@@ -316,7 +323,7 @@ func play(sc scenario, dir, bin, oldBin string) int {
 		bin = oldBin
 	}
 	if !sc.old {
-		sc.settings = append(sc.settings, "--parts=team/p/")
+		sc.settings = append(sc.settings, "--parts=team/p/", "--merge=decl/log=log", "--merge=decl/list=list", "--merge-id=decl/list=T[0-9]+", "--merge=decl/sum=numbers:1%")
 	}
 	c := found(r, 0, bin, sc.nodes, sc.replicas, sc.settings...)
 	r.current.Store(c)

@@ -522,13 +522,13 @@ func (r *Run) bursts() {
 			r.work.Go(func() { m.write(pick([][]Write{ws, ws[:1], ws[1:]})...) })
 		}
 		r.work.Go(func() { r.session("canary").fetch(pick(r.cluster().nodes()), "burst/0.json") })
-		nap(100, 300)
+		r.rest(100, 300)
 	}
 }
 
 // resetter resets all the time, so that some resets come just before a fault. Reads before one must end, and reads after it must not.
 func (r *Run) resetter() {
-	for ; !r.stopping.Load(); nap(15, 35) {
+	for ; !r.stopping.Load(); r.rest(15, 35) {
 		r.work.Go(func() {
 			s := r.session("")
 			s.get(account(0))
