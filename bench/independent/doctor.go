@@ -205,7 +205,7 @@ var forgeries = []forgery{
 	}},
 	{"a commit of a flood is lost", "1 durable", line(func(o *Op) bool { return o.Role == "audit" && o.Status == 200 && strings.HasPrefix(o.Shard, "out/t") }, func(o *Op) { o.Status, o.Ver, o.Hash = 404, 0, "" })},
 	{"a stale commit is accepted", "2 reads current", accept(func(o *Op) bool { return o.Code == "stale_read" && writes(o, "bank/") })},
-	{"a sleeper's read is forgotten", "2 reads current", accept(func(o *Op) bool { return o.Code == "stale_read" && writes(o, "sleeper/") })},
+	{"a sleeper's read is forgotten", "2 reads current", accept(func(o *Op) bool { return o.Role == "sleeper" && o.Code == "stale_read" && writes(o, "sleeper/") })},
 	{"a stale feed is missed", "2 current: feed", accept(func(o *Op) bool { return o.Role == "team" && len(o.Stale) == 1 && o.Stale[0].Feed && writes(o, "out/") })},
 	{"a stale search is missed", "2 current: text", accept(func(o *Op) bool {
 		return o.Role == "team" && len(o.Stale) == 1 && strings.HasPrefix(o.Stale[0].question(), "text=") && writes(o, "out/")
@@ -217,7 +217,7 @@ var forgeries = []forgery{
 		return line(func(o *Op) bool { return o.Role == "burst" && accepted(o) && !f.near(o) }, func(o *Op) { o.Status, o.Code = 409, "unread_target" })(f)
 	}},
 	{"a phantom is missed", "2 reads current", accept(func(o *Op) bool {
-		return o.Role != "team" && len(o.Stale) == 1 && o.Stale[0].Prefix != nil && o.Stale[0].Current > o.Stale[0].Read
+		return o.Role != "team" && o.Role != "first" && len(o.Stale) == 1 && o.Stale[0].Prefix != nil && o.Stale[0].Current > o.Stale[0].Read
 	})},
 	{"an unread shard is overwritten", "no unread target", accept(func(o *Op) bool { return o.Code == "unread_target" && (writes(o, "bank/") || writes(o, "edge/")) })},
 	{"a pruned session commits", "4 refuses if unsure", func(f *forger) bool {
@@ -243,7 +243,13 @@ var forgeries = []forgery{
 	{"a large body is damaged", "content", line(func(o *Op) bool { return o.Status == 200 && o.Kind == "get" && strings.HasPrefix(o.Shard, "big/") }, func(o *Op) { o.Hash = "0" })},
 	{"a listing lacks a name", "listings", line(func(o *Op) bool { return o.Kind == "list" && o.Role == "audit" && len(o.Names) > 2 }, func(o *Op) { o.Names = o.Names[1:] })},
 	{"a replay has another position", "5 one outcome", line(func(o *Op) bool { return accepted(o) && o.Replayed }, func(o *Op) { o.Ver++ })},
-	{"a rejected key is later accepted", "5 one outcome", line(func(o *Op) bool { return o.Status == 409 && o.Replayed }, func(o *Op) { o.Status, o.Code, o.Ver = 200, "", 1<<52 })},
+	{"a rejected key is later accepted", "5 one outcome", func(f *forger) bool {
+		answered := map[int64]bool{}
+		for _, o := range f.ops {
+			answered[o.Req] = answered[o.Req] || o.Status == 409 && !o.Replayed
+		}
+		return line(func(o *Op) bool { return o.Status == 409 && o.Replayed && answered[o.Req] }, func(o *Op) { o.Status, o.Code, o.Ver = 200, "", 1<<52 })(f)
+	}},
 	{"a commit is applied twice", "content", line(func(o *Op) bool {
 		return o.Status == 200 && strings.HasPrefix(o.Shard, "receipt/") && o.Role == "audit"
 	}, func(o *Op) { o.Hash = hash([]byte("once\nonce\n")) })},

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -79,7 +80,7 @@ func (w *world) doubts() {
 		}
 		switch stale, named := c.pos != 0 && w.version(s.plan.Shard, c.pos-1).pos > s.plan.Ver, names(s.rejection, s.plan); {
 		case !stale || !w.shows(s.again, s.plan.Shard, c):
-			w.hold("cancels and retries", !stale, "it had read %v, and then %v: %v", s.plan, s.again, c.answer)
+			w.hold(cmp.Or(when(o.failed(), "retry after a failure"), "cancels and retries"), !stale, "it had read %v, and then %v: %v", s.plan, s.again, c.answer)
 		case s.notice != nil:
 			w.excuse("cancels and retries", w.away.lostNotice(s.notice, c.attempts, named), "the notice was %v: %v", s.notice, c.answer)
 		default:
