@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -118,16 +119,24 @@ func (b *batch) do(ctx context.Context, jobs []*job) error {
 	if err := b.update.commit(); err != nil {
 		return err
 	}
-	if err := b.send(ctx, sends); err != nil {
-		return err
+	err := b.send(ctx, sends)
+	if err == nil {
+		err = errors.Join(b.update.commit(), b.checkFiles(ctx))
 	}
-	if err := errors.Join(b.update.commit(), b.checkFiles(ctx)); err != nil {
-		return err
+	if err != nil {
+		for _, j := range jobs {
+			if j.failure == nil {
+				b.notPlaced(j)
+			}
+		}
+		return cmp.Or(b.update.commit(), err)
 	}
 	for _, removing := range []bool{true, false} { // a file may take the place of a folder
 		for _, j := range jobs {
 			if j.failure == nil && (j.want.sum == absent) == removing {
-				j.failure = b.place(ctx, j)
+				if j.failure = b.place(ctx, j); j.failure != nil {
+					b.notPlaced(j)
+				}
 			}
 		}
 	}
@@ -176,7 +185,7 @@ func (b *batch) plan(ctx context.Context, j *job) (err error) {
 	if e.base == absent && j.shard.sum == absent && (b.ignored[j.name] || path.Base(j.name) == "4913" && len(j.file.bytes) == 0) {
 		j.file = file{}
 	}
-	if err := b.recover(j); err != nil {
+	if err := b.recover(ctx, j); err != nil {
 		return err
 	}
 	settled := e.conflict != noCause && !b.disk.hasCopy(j.name)
@@ -208,7 +217,9 @@ func (b *batch) plan(ctx context.Context, j *job) (err error) {
 	case j.want.sum == j.shard.sum:
 		b.update.intend(j.name, e, j.want, true)
 	default:
-		b.update.intend(j.name, e, j.file.text, false)
+		if b.update.intend(j.name, e, j.file.text, false); j.shard.sum == e.base { // the commit can only be among the later versions
+			e.version = j.stored.Version
+		}
 	}
 	e.mark, e.unfinished = encode(b.markOf(j)), true
 	b.update.set(j.name, *e)
@@ -260,25 +271,43 @@ func (b *batch) settle(ctx context.Context, j *job) error {
 	return err
 }
 
-// recover makes the base of what was on its way when a pass was cut short, if the side that it was going to has it.
-// Otherwise a further edit of the same line would conflict with its own earlier one.
-func (b *batch) recover(j *job) error {
+// recover makes the base of what was on its way when a pass was cut short, if the side that it was going to has it, or the shard has had it.
+// Otherwise it would be made again, or a further edit of the same line would conflict with it. What is left on its way, weigh doubts.
+func (b *batch) recover(ctx context.Context, j *job) error {
 	e, target := &j.entry, j.shard
 	if e.moving == absent {
 		return nil
 	} else if e.inward {
 		target = j.file.text
 	}
-	if target.sum == e.moving {
+	if target.sum == e.moving || target.sum == absent && e.moving == removal {
 		b.update.rebase(j.name, e, target, e.inward)
 		return nil
 	}
 	base, hasBase, err := b.state.text(baseKey, j.name, e.base)
 	moving, hasMoving, failure := b.state.text(movingKey, j.name, e.moving)
-	if hasBase && hasMoving && includes(target, base, moving) {
+	if e.moving == removal {
+		moving, hasMoving = text{}, true
+	}
+	if err = errors.Join(err, failure); err != nil || !hasBase || !hasMoving {
+		return err
+	}
+	arrived := includes(target, base, moving)
+	if !arrived && !e.inward && e.conflict == noCause && j.stored.Version != e.version {
+		arrived, err = (&history{batch: b, job: j}).wasSent(ctx, base, moving)
+	}
+	if arrived {
 		b.update.rebase(j.name, e, moving, e.inward)
 	}
-	return errors.Join(err, failure)
+	return err
+}
+
+// notPlaced records that what a job was to put into its file has not arrived.
+func (b *batch) notPlaced(j *job) {
+	if j.conflict == noCause && j.want.sum != j.file.sum && j.entry.inward {
+		b.update.endMove(j.name, &j.entry)
+		b.update.set(j.name, j.entry)
+	}
 }
 
 // send commits what the jobs want. If the cluster refuses that, it finds those whose fault it is, and commits the rest.

@@ -35,9 +35,10 @@ const (
 	emptied            // with every other file
 	revived            // a shard that has been deleted
 	repeated           // a change that the shard has had
-	untraced           // a change of git's that the shard may have had
+	untraced           // a change that the shard may have had, through git or a commit with no answer
 	overruled          // lines that were written in the cluster, by a change of git's
 	private            // a file that git ignores
+	interrupted        // sync, when it may have replaced the file
 )
 
 var causes = [...]string{
@@ -51,9 +52,10 @@ var causes = [...]string{
 	emptied:      "it has gone with every other file, and an empty folder deletes nothing",
 	revived:      "it is new here, but the cluster has deleted a shard of that name",
 	repeated:     "the shard has had some of its change before, which would be made again",
-	untraced:     "its change has been in git, and the cluster's history cannot show that the shard has not had it already",
+	untraced:     "its change has been in git or got no answer, and the cluster's history cannot show that the shard has not had it already",
 	overruled:    "git has brought a change that removes lines of the cluster's, which a merge may have lost",
 	private:      "git ignores it, so it may be private, and only the cluster has asked for it",
+	interrupted:  "sync was killed while it replaced the file, so nothing says which version was edited",
 }
 
 // lasts reports whether a conflict outlasts a change of its file. Most do: an edit on top of older content still undoes what came since.

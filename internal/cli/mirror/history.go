@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -68,6 +69,24 @@ func (h *history) held(ctx context.Context, t worktree.Text, after readgate.Posi
 			if found, known, err := h.text(ctx, i); err != nil || known && found.inGit().Like(t) {
 				return err == nil, err
 			}
+		}
+	}
+	return false, err
+}
+
+// wasSent reports whether a sync or an import is known to have made every change from one text to the next, since the base.
+func (h *history) wasSent(ctx context.Context, from, next text) (bool, error) {
+	versions, err := h.list(ctx)
+	for i, v := range versions {
+		if v.Version <= h.job.entry.version || !v.ByPerson {
+			continue
+		}
+		after, hasAfter, err := h.text(ctx, i)
+		before, hasBefore, failure := h.text(ctx, i+1)
+		if err = cmp.Or(err, failure); err != nil || !hasAfter || !hasBefore {
+			return false, err
+		} else if includes(after, from, next) && !includes(before, from, next) {
+			return true, nil
 		}
 	}
 	return false, err

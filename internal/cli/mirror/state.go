@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
@@ -51,6 +52,9 @@ type entry struct {
 	// planted is set if its shard came while git ignored the name, and nothing of the file has been sent since.
 	planted bool
 }
+
+// removal stands in entry.moving for a deletion.
+var removal = sum{1}
 
 // unsettled reports whether the file may have been out of step at the last pass.
 func (e *entry) unsettled() bool { return e.unfinished || e.conflict != noCause }
@@ -316,10 +320,8 @@ func (u *update) rebase(name string, e *entry, base text, pulled bool) {
 	if base.sum != e.base && pulled {
 		e.pulls++
 	}
-	if e.moving != absent {
-		_ = u.batch.Delete(key(movingKey, name), nil)
-	}
-	e.base, e.stamp, e.moving, e.inward = base.sum, 0, absent, false
+	u.endMove(name, e)
+	e.base, e.stamp = base.sum, 0
 	_ = u.batch.Set(key(baseKey, name), base.bytes, nil)
 	u.remember(name, e, base.sum)
 }
@@ -332,9 +334,16 @@ func (u *update) remember(name string, e *entry, content sum) {
 }
 
 func (u *update) intend(name string, e *entry, moving text, inward bool) {
-	if e.moving, e.inward = moving.sum, inward; e.base != absent {
+	if e.moving, e.inward = cmp.Or(moving.sum, removal), inward; e.base != absent {
 		_ = u.batch.Set(key(movingKey, name), moving.bytes, nil)
 	}
+}
+
+func (u *update) endMove(name string, e *entry) {
+	if e.moving != absent {
+		_ = u.batch.Delete(key(movingKey, name), nil)
+	}
+	e.moving, e.inward = absent, false
 }
 
 func (u *update) showInConflict(name string, shard text) {

@@ -36,6 +36,10 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 	if e.vouched == f.file.sum && f.file.sum != absent || e.vouched == vouchedAbsent && f.file.sum == absent {
 		return w.ownEdit(ctx)
 	}
+	if e.inward && e.moving != absent && (j.file.born == 0 || j.file.born != e.born) { // it may have been placed, and then edited
+		f.doubt = interrupted
+		return nil
+	}
 	if f.doubt, err = w.outOfReach(ctx); f.doubt != noCause || err != nil {
 		return err
 	}
@@ -106,6 +110,7 @@ func (w *weighing) outOfReach(ctx context.Context) (cause, error) {
 }
 
 // ownEdit weighs a person's edit. If that has been committed, it may have come through a colleague's clone already.
+// If it was on its way when a pass was cut short, it may have come from here.
 func (w *weighing) ownEdit(ctx context.Context) error {
 	j, f := w.job, w.facts
 	if j.stored.Version == j.entry.version || j.entry.version == 0 && f.shard.sum == f.base.sum && f.base.sum != absent {
@@ -116,11 +121,11 @@ func (w *weighing) ownEdit(ctx context.Context) error {
 		return nil
 	}
 	committed, err := w.inquiries.committed(ctx, j, w.markOf(j), f.base)
-	if err != nil || !committed {
+	if wasSending := j.entry.moving != absent && !j.entry.inward; err != nil || !committed && !wasSending {
 		return err
 	}
 	steps, err := w.history.peoplesSteps(ctx)
-	w.applyOnce(steps, true)
+	w.applyOnce(steps, committed)
 	return err
 }
 

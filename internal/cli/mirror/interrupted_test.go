@@ -1,0 +1,115 @@
+package mirror_test
+
+import (
+	"context"
+	"net/http"
+	"runtime"
+	"testing"
+
+	"readgate/internal/cli/mirror"
+	"readgate/internal/server/operator"
+)
+
+// cutAtCommit makes a pass that is stopped before the answer to its commit.
+func (s *site) cutAtCommit(applied bool) {
+	ctx, stop := context.WithCancel(s.Context())
+	defer stop()
+	_, err := s.try(ctx, s.through(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != operator.SyncCommitPath {
+			return false
+		}
+		if applied {
+			answer, err := s.alice.Open(s.Context(), r.Method, r.URL.Path, http.Header{operator.SyncOriginHeader: r.Header[operator.SyncOriginHeader]}, r.Body)
+			if err != nil {
+				s.Error(err)
+			} else {
+				answer.Body.Close()
+			}
+		}
+		stop()
+		w.WriteHeader(http.StatusServiceUnavailable)
+		return true
+	}))
+	if err == nil {
+		s.Fatal("the pass was not cut short")
+	}
+}
+
+func TestAChangeWhoseAnswerIsLostIsSentOnce(t *testing.T) {
+	for name, c := range map[string]struct {
+		applied                   bool
+		mine, agents, later, want string
+	}{
+		"a task is done":       {true, withTask, board + "T3\n", withTask, board + "T3\n"},
+		"a task is removed":    {true, withTask, board, withTask, board},
+		"and another edit":     {true, withTask, board, withTask + "T4\n", board + "T4\n"},
+		"a shard is made anew": {true, none, board, none, board},
+		"binary":               {true, "\x00", board, "\x00", board},
+		"an edit never came":   {false, withTask, board + "T9\n", withTask, withTask + "T9\n"},
+		"nor did a deletion":   {false, none, board, none, none},
+	} {
+		for _, imported := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				s := newSite(t)
+				s.save("plan", plan)
+				if s.save("board", board); imported {
+					s.importAll()
+				}
+				if !imported || c.mine == none {
+					s.sync()
+				}
+				s.save("board", c.mine)
+				s.cutAtCommit(c.applied)
+				if s.put("board", c.agents); c.later != c.mine {
+					s.save("board", c.later)
+				}
+				s.sync()
+				s.both("board", c.want)
+			})
+		}
+	}
+}
+
+func TestALostAnswerWithNoHistoryIsAConflict(t *testing.T) {
+	s := newSite(t)
+	s.save("board", board)
+	s.sync()
+	s.save("board", withTask)
+	s.cutAtCommit(true)
+	s.put("board", board)
+	s.alice = s.through(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == operator.SyncHistoryPath {
+			_, _ = w.Write([]byte("{}"))
+		}
+		return r.URL.Path == operator.SyncHistoryPath
+	})
+	s.sync("conflict board")
+	s.want("board", withTask, board)
+}
+
+func TestAChangeThatWasPlacedJustBeforeAKillComesOnce(t *testing.T) {
+	s := newSite(t)
+	s.save("board", board)
+	s.sync()
+	s.put("board", withTask)
+	m, err := s.open(s.alice, func(mirror.Event) { runtime.Goexit() }) // the batch records no more
+	s.must(err)
+	s.must(m.Once(t.Context()))
+	s.must(m.Close())
+	s.both("board", withTask)
+	s.write("board", board+"T3\n")
+	s.sync("conflict board")
+	s.want("board", board+"T3\n", withTask)
+}
+
+func TestAChangeThatWasNeverPlacedCastsNoDoubt(t *testing.T) {
+	s := newSite(t)
+	s.save("board", board)
+	s.sync()
+	s.put("board", withTask)
+	s.save("plan", plan)
+	s.cutAtCommit(false)
+	s.save("board", board+"T4\n")
+	s.sync()
+	s.both("board", withTask+"T4\n")
+}
