@@ -574,3 +574,21 @@ func TestMixedLineEndsStayAsTheyAre(t *testing.T) {
 	s.sync()
 	s.both("plan", plan+"paid\r\n")
 }
+
+func TestARenameSettlesNoConflict(t *testing.T) {
+	for _, back := range []string{"restore plan", "commit -am keep;restore --source HEAD~ plan"} {
+		t.Run(back, func(t *testing.T) {
+			s := newRepo(t)
+			s.put("plan", paid)
+			s.sync()
+			s.run(back)
+			s.sync("conflict plan")
+			s.run("mv plan moved;commit -am rename")
+			s.sync("conflict plan")
+			s.want("plan", none, paid)
+			s.save(conflicts+"plan", none)
+			s.sync()
+			s.both("plan", none)
+		})
+	}
+}

@@ -20,8 +20,8 @@ var vouchedAbsent = sum{1}
 // If the shard has had a text that the file is made from, that becomes the base.
 func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 	e := &j.entry
-	// What git has taken away it may bring back, as with a stash that is popped.
-	again := e.conflict == switched && e.looked != "" && hasMoved(decode(e.looked), j.checkout.mark())
+	// What git has taken away it may bring back, as with a stash that is popped. A file that has gone has got nothing back.
+	again := e.conflict == switched && f.file.sum != absent && e.looked != "" && hasMoved(decode(e.looked), j.checkout.mark())
 	if again {
 		f.open = noCause
 	} else if e.conflict.lasts(f.file) {
