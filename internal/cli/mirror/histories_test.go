@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"readgate/internal/cli/transfer"
+	"readgate/internal/cli/worktree"
 	"readgate/internal/verify/knownbug"
 )
 
@@ -591,4 +592,47 @@ func TestARenameSettlesNoConflict(t *testing.T) {
 			s.both("plan", none)
 		})
 	}
+}
+
+func TestARestoreOfAPartlyStagedFileIsAConflict(t *testing.T) {
+	for name, c := range map[string]struct{ commands, edit string }{
+		"staged":           {"restore .", ""},
+		"committed":        {"commit -m mine;restore .", ""},
+		"and added again":  {"restore .;add -A;commit -m mine", ""},
+		"and edited since": {"restore .", "# The plan\n\nroom\nband\n\ncake\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newRepo(t)
+			s.put("plan", paid)
+			s.sync()
+			s.write("plan", retitle(paid))
+			s.sync()
+			s.stage("plan", retitle(plan))
+			if s.run(c.commands); c.edit != "" {
+				s.write("plan", c.edit)
+			}
+			s.sync("conflict plan")
+			s.want("plan", s.file("plan"), retitle(paid))
+		})
+	}
+}
+
+// stage gives the index a text that the file has never had, as git add -p does.
+func (s *site) stage(name, content string) {
+	s.write(".git/hunks", content)
+	blob, err := s.tryGit("hash-object", "-w", ".git/hunks")
+	s.must(err)
+	s.run("update-index --cacheinfo 100644," + strings.TrimSpace(string(blob)) + "," + name)
+	time.Sleep(2 * worktree.Tick) // the file system's clock must move on
+}
+
+func TestARemovalThatIsSavedAndThenCommittedIsSent(t *testing.T) {
+	s := newRepo(t)
+	s.put("plan", paid+"later\n")
+	s.sync()
+	s.save("plan", paid)
+	time.Sleep(2 * worktree.Tick)
+	s.commit()
+	s.sync()
+	s.both("plan", paid)
 }

@@ -24,7 +24,7 @@ func (i *inquiries) since(ctx context.Context, j *job, mark worktree.Mark, f *wo
 	if err != nil {
 		return nil, err
 	}
-	f.Name, f.Now, f.Born = j.checkout.inGit(j.name), j.file.inGit(), j.file.born
+	f.Name, f.Now, f.Born, f.BirthOf = j.checkout.inGit(j.name), j.file.inGit(), j.file.born, birthOf
 	f.Kept = j.file.born != 0 && j.file.born == j.entry.born
 	key := inquiryKey{now, mark}
 	if i.open[key] == nil {

@@ -3,6 +3,7 @@ package worktree
 import (
 	"bytes"
 	"context"
+	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,8 @@ type File struct {
 	Base, Now Text
 	// Born is when the file was created, in nanoseconds, or 0. Git never writes into a file: it makes a new one.
 	Born int64
+	// BirthOf tells that of any file.
+	BirthOf func(*os.File) int64
 	// If it has been removed, a git command that has ended between these times may have done that.
 	GoneAfter, GoneBefore int64
 	// Kept is set if it is known to be the very file that held Base.
@@ -98,7 +101,7 @@ func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	switch {
 	case t.brought != nil && mark.Branch != "" && v.Branch != mark.Branch:
 		o.Source = Foreign
-	case c.replaced():
+	case c.replaced(), slices.ContainsFunc(append([]Text{t.index}, t.own...), func(staged Text) bool { return c.fromStaged(q, staged) }):
 		o.Source = Replaced
 	case t.brought != nil || stashed || staged || f.Doubted && f.Now.Exists || slices.ContainsFunc(t.others, c.gainsFrom):
 		o.Source = Brought
@@ -185,6 +188,20 @@ func (c *comparison) replaced() bool {
 	})
 }
 
+// fromStaged reports whether the file may have been made from a text that has only a part of the base's changes, as after git add -p.
+// An edit that is then staged leaves the same texts, but there the file is the older.
+func (c *comparison) fromStaged(q *Inquiry, staged Text) bool {
+	if !c.near || !c.Now.Exists || !staged.Exists || !c.undoesToward(c.left, nearlyAll) {
+		return false
+	}
+	if stored := q.storedAt(staged, c.BirthOf); stored != 0 && c.Born != 0 && stored != c.Born {
+		return stored < c.Born && (same(staged, c.Now) || c.mayBeFrom(staged, nearlyAll))
+	}
+	// The times cannot tell, so it is doubted if all that it does is to go back.
+	back := lines.Set{}.Add(lines.Changes(c.Base.Bytes, c.left.Bytes))
+	return same(staged, c.Now) && !slices.ContainsFunc(c.changes, func(change lines.Change) bool { return !back.Has(change) })
+}
+
 // shares reports whether the file and another text differ from the base by the same change, of some kind.
 func (c *comparison) shares(other Text, kind func(lines.Change) bool) bool {
 	theirs := lines.Set{}.Add(lines.Changes(c.Base.Bytes, other.Bytes))
@@ -197,8 +214,13 @@ func (c *comparison) goesToward(other Text) bool {
 }
 
 // mayBeFrom reports whether the file can be another text with edits, which would undo some of the base.
-// A line of the base is not undone if the file has more than some share of its words in its place.
 func (c *comparison) mayBeFrom(other Text, share float64) bool {
+	return c.undoesToward(other, share) && !c.keepsWhatLacks(other)
+}
+
+// undoesToward reports whether the file has undone some of what made the base of another text.
+// A line of the base is not undone if the file has more than some share of its words in its place.
+func (c *comparison) undoesToward(other Text, share float64) bool {
 	theirs := lines.Changes(c.Base.Bytes, other.Bytes)
 	shared := lines.Set{}.Add(theirs)
 	rewords := func(added, line lines.Change) bool {
@@ -216,7 +238,7 @@ func (c *comparison) mayBeFrom(other Text, share float64) bool {
 		return shared.Has(change) || slices.ContainsFunc(theirs, func(back lines.Change) bool { return back.Added && change.Keeps(back) >= most }) &&
 			!slices.ContainsFunc(c.changes, func(line lines.Change) bool { return rewords(change, line) })
 	}
-	return other.Exists && slices.ContainsFunc(c.changes, undoes) && !c.keepsWhatLacks(other)
+	return other.Exists && slices.ContainsFunc(c.changes, undoes)
 }
 
 // The shares of a line's words that are asked for. HEAD's text is the one that git puts back most often, so a line that it lacks altogether must keep all.

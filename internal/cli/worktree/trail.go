@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -25,6 +27,8 @@ const (
 type Text struct {
 	Exists bool
 	Bytes  []byte
+	// blob names it, if git has given it.
+	blob string
 }
 
 // A trail is the texts that git may have put into one file since a mark.
@@ -110,12 +114,22 @@ func (q *Inquiry) text(ctx context.Context, object string) (_ Text, err error) {
 	} else if kind != "blob" {
 		return Text{}, nil
 	}
-	return Text{true, content}, nil
+	return Text{true, content, id}, nil
 }
 
 // InHead returns a file's text in the present commit.
 func (q *Inquiry) InHead(ctx context.Context, name string) (Text, error) {
 	return q.text(ctx, "HEAD:"+name)
+}
+
+// storedAt returns when git first stored a text that it has given, in nanoseconds. It is 0 if that is not known, as in a pack.
+func (q *Inquiry) storedAt(t Text, birthOf func(*os.File) int64) int64 {
+	f, err := os.Open(filepath.Join(q.view.commonDir, "objects", t.blob[:2], t.blob[2:]))
+	if err != nil {
+		return 0
+	}
+	defer f.Close()
+	return birthOf(f) // git sets its other times whenever it is added again
 }
 
 // hasLooseText reports whether git has stored some content, with either kind of line end, that no file in the index has.
