@@ -258,7 +258,7 @@ func (b *batch) settle(ctx context.Context, j *job) error {
 	switch {
 	case shown.sum == absent && len(j.file.bytes) == 0: // the copy of a deletion is empty
 		shown = j.file.text
-	case origin.Source != worktree.Edited:
+	case origin.Source != worktree.Edited, origin.AsIndexed:
 		e.mark = e.looked
 	case j.file.sum == absent:
 		e.vouched = vouchedAbsent

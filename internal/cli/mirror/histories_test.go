@@ -636,3 +636,18 @@ func TestARemovalThatIsSavedAndThenCommittedIsSent(t *testing.T) {
 	s.sync()
 	s.both("plan", paid)
 }
+
+func TestACheckoutThatTakesNoLockSettlesNoConflict(t *testing.T) {
+	s := newRepo(t)
+	s.put("plan", paid)
+	s.write("plan", plan+"mine\n")
+	s.sync("conflict plan")
+	s.must(os.Rename(s.path(conflicts+"plan"), s.path("plan")))
+	time.Sleep(2 * worktree.Tick)
+	s.run("checkout-index -af")
+	s.sync("conflict plan")
+	s.want("plan", plan, paid)
+	s.save(conflicts+"plan", none) // on purpose, this time
+	s.sync()
+	s.both("plan", plan)
+}

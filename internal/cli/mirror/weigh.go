@@ -71,7 +71,7 @@ func (b *batch) weigh(ctx context.Context, j *job, f *facts) (err error) {
 		err = w.gitsChange(ctx, origin)
 	}
 	if err == nil && f.doubt == noCause && f.file.sum != f.base.sum {
-		f.doubt, err = w.goneBack()
+		f.doubt, err = w.goneBack(origin)
 	}
 	return err
 }
@@ -198,7 +198,7 @@ func (w *weighing) applyOnce(s steps, mayDrop bool) (want text) {
 }
 
 // goneBack returns why a file may be an earlier one, by whatever means it has come.
-func (w *weighing) goneBack() (cause, error) {
+func (w *weighing) goneBack(origin worktree.Origin) (cause, error) {
 	e, f := &w.job.entry, w.facts
 	if f.file.sum == absent && w.empty {
 		return emptied, nil
@@ -209,6 +209,8 @@ func (w *weighing) goneBack() (cause, error) {
 		return wentBack, err
 	case older && !bytes.HasPrefix(f.file.bytes, f.base.bytes): // to bring back what it has deleted or cut off itself undoes nothing
 		return tookBack, err
+	case !older && origin.AsIndexed:
+		return switched, err
 	}
 	return noCause, err
 }

@@ -63,14 +63,24 @@ type Origin struct {
 	OnHead bool
 	// Restores is set if it brings back a line from before Fork, as git revert does.
 	Restores bool
+	// AsIndexed is set if no command has left a trace, but it is a new file with the index's text, as git checkout-index writes.
+	AsIndexed bool
 }
 
 // Origin works out where a file's change has come from. In doubt it gives the later Source.
 func (q *Inquiry) Origin(ctx context.Context, f File) (Origin, error) {
 	v, mark := q.view, q.mark
 	o := Origin{Text: f.Now}
-	if !f.Doubted && (v.Mark == mark || f.Kept || f.Born != 0 && f.Born < mark.Stirred && mark.Stirred <= v.Stirred) {
+	if !f.Doubted && (f.Kept || f.Born != 0 && f.Born < mark.Stirred && mark.Stirred <= v.Stirred) {
 		return o, nil
+	}
+	if !f.Doubted && v.Mark == mark {
+		if f.Born == 0 || f.Saved || !f.Base.Exists || same(f.Now, f.Base) || !canName(f.Name) {
+			return o, nil
+		}
+		index, err := q.text(ctx, ":0:"+f.Name)
+		o.AsIndexed = same(index, f.Now)
+		return o, err
 	}
 	if !canName(f.Name) || hasMarkers(f.Now) && !hasMarkers(f.Base) {
 		return Origin{Source: Foreign}, nil
