@@ -61,7 +61,7 @@ With kept connections none of 42,446 commits was rejected, and with new ones non
 | One age for a whole session, in place of one for each read. | Not built. | A rejection for one shard would excuse all others. |
 | Date a read by its version, which needs no new field. | Not built. | Every absent shard would be older than every restart. |
 | Count every connection whose answer waits as hiding a copy, with no look at its socket. | It stopped 20 of 20 stale retries, and rejected 20 of 20 honest commits. | The look costs two system calls, and only that sender's roll calls make it. |
-| Ask all nodes for uploads before every short PUT. | Rests that came at once after a break at 5 ms fell from 177, 162 and 157 of 200 to none. A create's median went from 1.38, 1.15 and 1.64 ms to 2.36, 1.85 and 1.76 ms. | A plain PUT must not get dearer, and the roll call's cost grows with the nodes. |
+| Ask all nodes for uploads before every short PUT. | Rests that came at once after a break at 5 ms fell from 177, 162 and 157 of 200 to none. A create's median went from 1.38, 1.15 and 1.64 ms to 2.36, 1.85 and 1.76 ms. | A plain PUT must not get dearer, and the roll call's cost grows with the nodes. [It is back](bugs/rest-of-stream-passes.md), on marks. |
 | After a restart, let the session's own write permit no stream either. | 60 seeds passed. A history of just that case fails the checker, as an unjustified rejection. | The checker is to learn no new excuse. |
 | After a restart, refuse each stream once with 400. | Not built. | Node.js sends chunked bodies by default, and no library recovers from a 400. |
 | After a flood, doubt every upload. | Not built. | Any holder could then have everybody's PUTs refused. By calculation the filter mistakes one tag in 100,000 after a million uploads in ten minutes, and one in 100 after six million. |

@@ -36,7 +36,7 @@ func (w *witness) consult(ctx context.Context) error {
 			return err
 		}
 	}
-	for w.isSentBack || w.asked.IsZero() && (w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() ||
+	for w.isSentBack || w.asked.IsZero() && (w.short != nil || w.isSuspect() || w.mayOvertake()) || w.outgrewShortlist() ||
 		w.awaitsAnswer() || w.awaitsLateAnswer() || w.awaitsAcknowledgement() {
 		if w.awaitsAcknowledgement() {
 			if w.goAlone(); !wait.For(ctx, timing.MaxDatingError/2) {
@@ -47,6 +47,9 @@ func (w *witness) consult(ctx context.Context) error {
 		if err := w.ask(ctx); err != nil {
 			return err
 		}
+	}
+	if err := checkShortBody(w); err != nil {
+		return err
 	}
 	for i := range w.found.Doubts {
 		if d := &w.found.Doubts[i]; d.Call == 0 && !w.hasOutcome() {
@@ -84,6 +87,9 @@ func (w *witness) ask(ctx context.Context) (err error) {
 		return heedFindings(ctx, w)
 	}
 	w.trail.End(trail.Session)
+	if w.short != nil && w.hasCopies() { // its node may be cut off while it waits for marks
+		arrival.NoteWaiting(w.g.arrivals, w.keyHash)
+	}
 	w.endSpanSoon()
 	w.asking = w.g.roll.Begin(new(w.inquiry()))
 	if waker := w.parking.untilWoken(); waker != nil {
@@ -96,6 +102,7 @@ func (w *witness) ask(ctx context.Context) (err error) {
 
 // heedFindings logs what the other nodes have yet to, and takes a new view if that or their silence calls for one.
 func heedFindings(ctx context.Context, w *witness) error {
+	takeSightings(w)
 	if err := w.logNotices(ctx); err != nil || !w.doubtsForgiven() {
 		return err
 	}
@@ -108,8 +115,12 @@ func heedFindings(ctx context.Context, w *witness) error {
 func (w *witness) inquiry() rollcall.Inquiry {
 	// Before version 10 no wait for marks comes first, as one did in release 9. So a slow node gets its whole time.
 	isBrief := !w.isSuspect() && !w.view.Cancellable && w.g.Directory.Version() >= 10
+	tags := questionTags(w, make([]arrival.Tag, 0, usualTags+1))
+	if w.short != nil {
+		tags = append(tags, w.short.Tag())
+	}
 	return rollcall.Inquiry{
-		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: questionTags(w, make([]arrival.Tag, 0, usualTags)), Brief: isBrief, Shortlist: w.shortlist,
+		Session: w.session, FirstByte: w.g.firstByte(&w.span), Tags: tags, Brief: isBrief, Shortlist: w.shortlist,
 		Insists: w.holders != nil,
 	}
 }

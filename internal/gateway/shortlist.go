@@ -17,8 +17,8 @@ import (
 )
 
 // A node's mark stands for its answer to a roll call, as far as copies go; see package register. It cannot for what a client may do
-// just before it commits: cancel a call, or drop an answer. So a commit needs marks from after its arrival if a notice could
-// bear on it, and it asks the nodes that may yet take back one of its fetches.
+// just before it commits: cancel a call, break off an upload, or drop an answer. So a commit needs marks from after its arrival if a notice or an upload
+// could bear on it, and it asks the nodes that may yet take back one of its fetches.
 
 // An inquest is a commit's state in its roll calls.
 type inquest struct {
@@ -31,7 +31,7 @@ type inquest struct {
 	holders        []event.Server
 	failedClaims   uint8
 	isSentBack     bool
-	mayBeUploading bool // the leader has a flag for its short body
+	mayBeUploading bool // some node has word of an upload of which its short body could be the rest
 }
 
 // needsRoom is the memory of a rollcall.Needs.
@@ -45,6 +45,9 @@ func (w *witness) needs(room *needsRoom) rollcall.Needs {
 	n := rollcall.Needs{
 		Session: w.session, Tags: questionTags(w, room.tags[:0]), Asked: w.firstAsked, Changed: w.lastChange(),
 		Fetched: max(w.lastChange(), w.view.Latest()), Holders: w.holders, Witnesses: w.view.Forgiven != nil,
+	}
+	if w.short != nil {
+		n.Upload = w.short.Tag()
 	}
 	//sim:plant marks-stand-for-notices false 1 2
 	n.Notices = w.view.Cancellable || w.intent.Call.ID != 0
@@ -84,9 +87,6 @@ func (w *witness) claimOnDoubts() register.Claim {
 	n, list := w.needs(&room), &w.shortlist
 	if w.asked.IsZero() { // only what has been told of could bear on it
 		n.Witnesses, n.Renewals, list = false, false, nil
-	}
-	if w.short != nil {
-		n.Upload = w.short.Tag()
 	}
 	w.g.roll.Claim(&w.room.claim, &n, list)
 	return w.room.claim

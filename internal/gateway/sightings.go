@@ -58,7 +58,8 @@ func (g *Gateway) retellAfterRestarts() {
 	}
 }
 
-// A ShortBody is a commit's content that is seldom from a stream, and so has had no roll call about uploads. The leader knows whether it needs one.
+// A ShortBody is a commit's content that is seldom from a stream, and so has had no roll call of its own about uploads.
+// The commit's roll call and claim show whether it needs one.
 type ShortBody interface {
 	// Tag returns that of the uploads of which it could be the rest.
 	Tag() arrival.Tag
@@ -66,10 +67,19 @@ type ShortBody interface {
 	Check() error
 }
 
-// checkShortBody is for a commit that the leader has sent back for another node's upload.
+// takeSightings leaves only copies and notices among the commit's doubts.
+func takeSightings(w *witness) {
+	isSighting := func(d arrival.Doubt) bool { return d.Sighting.Kind != 0 }
+	if slices.ContainsFunc(w.found.Doubts, isSighting) {
+		w.mayBeUploading = w.mayBeUploading || len(arrival.Latest(w.found.Doubts)) > 0
+		w.found.Doubts = slices.DeleteFunc(w.found.Doubts, isSighting)
+	}
+}
+
+// checkShortBody is for a commit whose roll call or claim has met an upload.
 func checkShortBody(w *witness) error {
 	body := w.short
-	if body == nil || !w.mayBeUploading {
+	if body == nil || !w.mayBeUploading || w.hasOutcome() {
 		return nil
 	}
 	w.short = nil

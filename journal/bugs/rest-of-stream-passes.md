@@ -1,6 +1,6 @@
 # rest-of-stream-passes
 
-Status: narrowed. Most of what is left is a limit of the idea. A short rest with a length is open, and so are some rests after all nodes have restarted. Each has a failed attempt.
+Status: narrowed. Most of what is left is a limit of the idea. Some rests after all nodes have restarted are open, and so is a short rest while its first node is slow.
 
 **Found by** a model that read the manual's caveats against the promises.
 
@@ -13,7 +13,7 @@ A first fix doubted a chunked body too. It kept one entry for a session and shar
 
 - Each upload that is chunked, or over 64 KiB, is a *sighting* in the table that [the roll call](../roll-call.md) shares. It is entered before its first wait, under its sender if its session is not known yet.
 - The other nodes are told when it breaks off or has taken 50 ms, so the doubt outlives its node. They tell a node that restarts.
-- Such an upload, and an empty body, asks all nodes once it has come whole. A short body with a length asks only if its node has news.
+- Such an upload, and an empty body, asks all nodes once it has come whole. A short body with a length shares its commit's roll call.
 - A body is no rest if it starts as a chunked first copy did and does not repeat that start, or if it is too long for what a stated length had left.
 - A first copy that is still coming is given 250 ms to end, so parallel uploads are mostly left to rule 12.
 - The refusal ends the doubt at all nodes, [except for an empty body](refused-rest-lets-empty-pass.md). A doubt lasts for ten minutes.
@@ -42,6 +42,21 @@ Nodes tell and ask each other only in version 8.
 
 **Second fix.** [Whatever a node forgets, rejects.](../forgetting.md) An upload that a flood pushes out of the table leaves its tag in a filter. After a restart, a fetch from before it permits no stream.
 
+**Third fix.** A short body with a length used to rest on the flags that the leader had by chance. A rest that was sent at once overtook those.
+Its commit now needs every node's mark from after its arrival, as one that MCP can cancel does, and asks those that it asks about uploads too. Among three nodes that is a shared call to the others. Among more it asks nobody, and waits for a summary.
+Nothing cheaper can be sure: a first copy may reach an idle node a moment before its rest reaches another, and only that node's later word shows it.
+
+| real processes on a busy machine, one run each | before | after |
+|---|---|---|
+| three nodes: shards cut by 200 rests that were sent at once | 44 | 0 |
+| seven nodes: the same | 26 | 0 |
+| either, if the upload had lasted 5 ms | 0 | 0 |
+| a create's median on three nodes, and on seven | 3.5 and 4.3 ms | 5.3 and 6.2 ms |
+
+So each PUT without a digest takes a round trip more, and a node that becomes slow holds some up by 50 ms. One with a digest, a POST and a PATCH pay nothing.
+The first form let the race `members/39` pass a stale retry, in 8 schedules of 8. Its first copy used to be decided just before its node was cut off, and now still waited, untold. Such a PUT is now told of if it lingers.
+`TestAShortRestIsRefusedThoughItOvertakesAllNewsOfItsStream` failed before. The two tests in `marks_linux_test.go` now send a digest, so that their PUTs still rest on old marks.
+
 **What is left.** In these rows, every node that can be reached gets the same bytes in both histories.
 
 | must be stored | looks the same |
@@ -53,7 +68,7 @@ Nodes tell and ask each other only in version 8.
 
 Two cases are not alike, and are open. [The attempts](../forgetting.md#what-lost) have figures.
 
-- A rest of at most 64 KiB with a `Content-Length` can overtake the news of an upload that broke off within 50 ms. Asking for it puts a roll call in every plain PUT.
+- A rest of at most 64 KiB with a `Content-Length` can overtake the news from a node that takes over 50 ms to answer. To wait 500 ms, as a stream does, would have a node that hangs hold every PUT past the promised 250 ms.
 - After every node that knew of the upload has restarted, a rest passes unless it needs a fetch to permit it, and is chunked or large.
 
 A first copy that gets 401 has no session, and casts no doubt.

@@ -85,6 +85,13 @@ func (t *Table) TurnAway(e Entry, keys ...string) {
 	}
 }
 
+// NoteWaiting says that a commit which Date has entered waits for other nodes. They are told of it if that lasts.
+func NoteWaiting(t *Table, key readgate.ID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	addNews(t, &t.news.Waiting, Tag{ID: key})
+}
+
 func (e *Entry) tag(key string) Tag {
 	if e.stateWith(key) == named {
 		return Tag{ID: readgate.KeyID(e.Session, key)}

@@ -108,7 +108,7 @@ type Needs struct {
 	// Only a mark from after Asked can stand for these: its session's notices; such an answer at a node that is not among
 	// its Servers; and the sightings that its Tags are of.
 	Notices, OtherRenewals, Sightings bool
-	// Upload, unless it is zero, is the tag of sightings that only its own node has been asked about.
+	// Upload, unless it is zero, is the tag of sightings that its commit may be the rest of. It needs such marks too.
 	Upload arrival.Tag
 }
 
@@ -167,7 +167,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	} else {
 		list.need.looked = list.need.asked
 	}
-	if n.Notices || n.OtherRenewals || n.Sightings {
+	if n.Notices || n.OtherRenewals || n.Sightings || n.Upload != (arrival.Tag{}) {
 		list.need.looked = list.need.asked
 	}
 	if n.Notices || n.Renewals || n.Sightings || r.mayKnowMore(n) {
@@ -175,7 +175,7 @@ func (r *Roll) Shortlist(n *Needs) Shortlist {
 	}
 	list.named = len(list.Nodes)
 	if r.meet(&list, s); len(list.Nodes) >= r.nodes() { // many requests share that call
-		return Shortlist{}
+		return Shortlist{spared: list.spared}
 	}
 	return list
 }

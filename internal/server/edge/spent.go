@@ -166,7 +166,7 @@ func (x *Exchange) CheckWhole(body []byte) *api.Problem {
 		return meaning.SpentStream()
 	}
 	x.Caller.MayBeRest = x.change.upload.Serial != 0
-	// A short body with a length is seldom from a stream, so it does not pay for a roll call unless this node or the leader has news.
+	// A short body with a length is seldom from a stream, so it shares its commit's roll call unless this node has news.
 	if x.change.upload.Serial == 0 && !x.hasHeardOfUploads() && len(body) > 0 {
 		x.change.short = shortBody{x, body, x.uploadTag()}
 		x.Caller.Short = &x.change.short

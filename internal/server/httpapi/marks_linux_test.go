@@ -13,6 +13,8 @@ import (
 	"readgate/internal/server/httpapi"
 )
 
+// Only a PUT with a digest can rest on marks from before its arrival.
+
 // awaitMarks returns once a node has a tally from after all that has happened so far.
 func awaitMarks(s *site, g *gateway.Gateway) {
 	spared := func() int64 {
@@ -22,7 +24,7 @@ func awaitMarks(s *site, g *gateway.Gateway) {
 	for before, think := spared(), 100*time.Millisecond; spared() == before; think = min(2*think, time.Second) {
 		s.do("GET", "/s/busy/v1/shards/scratch", "")
 		time.Sleep(think)
-		s.do("PUT", "/s/busy/v1/shards/scratch", "x")
+		s.do("PUT", "/s/busy/v1/shards/scratch", "x", "Content-MD5: ndTkYSaMgDT1yFZOFVxnpg==")
 	}
 }
 
@@ -76,7 +78,7 @@ func TestMarkPassesNoFirstCopyThatIsYetToBeParsed(t *testing.T) {
 					t.Skip("the copy's head took too long")
 				}
 			}
-			equal(t, "the retry's status", z.do("PUT", bobsBudget, "stale", "Idempotency-Key: k").status, 409)
+			equal(t, "the retry's status", z.do("PUT", bobsBudget, "stale", "Idempotency-Key: k", "Content-MD5: NvNP2DGc8w+OEy7ylMYWrw==").status, 409)
 			_ = copied.Close()
 		})
 	}
@@ -89,6 +91,6 @@ func TestAnswerThatMayStillBeTakenBackHasItsNodeAsked(t *testing.T) {
 	s.dial(head("GET " + bobsBudget)).answer().ok()
 	awaitMarks(s, g)
 	before := gateway.RollCallsOf(g).Nobody
-	s.do("PUT", bobsBudget, "200").ok()
+	s.do("PUT", bobsBudget, "200", "Content-MD5: NkSmhPmOqP4iPHE7dxiadw==").ok()
 	equal(t, "the commits that asked nobody", gateway.RollCallsOf(g).Nobody, before)
 }

@@ -121,3 +121,25 @@ func TestARewoundStreamGetsThroughAtAFarNode(t *testing.T) {
 		knownbug.Open(t, "far-node-never-takes-rewound-upload", status == 200, "the whole stream got %d", status)
 	})
 }
+
+func TestAShortRestIsRefusedThoughItOvertakesAllNewsOfItsStream(t *testing.T) {
+	for _, nodes := range []int{3, 8} {
+		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := startWide(t, nodes)
+				first, next := (w.Leader()+1)%nodes, (w.Leader()+2)%nodes
+				for node := range nodes {
+					if node != first {
+						w.Net.SetPath(nodetest.Address(first), nodetest.Address(node), memnet.Conditions{Delay: 15 * time.Millisecond})
+					}
+				}
+				dial := func(node int) func(string) net.Conn {
+					return servePipes(t, httpapi.Config{Gateway: w.Nodes[node].Gateway()})
+				}
+				answerOn(t, start(t, dial(first), streamOf("first half, ")+"no chunk\r\n"))
+				answerOn(t, start(t, dial(next), bufferOf("second half"))).want(400, api.BadRequest)
+				answerOn(t, start(t, dial(next), bufferOf("first half, second half"))).ok()
+			})
+		})
+	}
+}
