@@ -81,6 +81,7 @@ func (r *Roll) AskOfFetches(ctx context.Context, q *Inquiry, n *Needs) (Findings
 // timing.RollCallWait, or if it is patient one that is silent. It fails only if ctx ends.
 func (r *Roll) Sightings(ctx context.Context, tags []arrival.Tag, isPatient bool) ([]arrival.Doubt, error) {
 	q := Inquiry{FirstByte: time.Now(), Tags: tags}
+	q.Insists = slices.ContainsFunc(arrival.Latest(r.table.Heard(q.FirstByte, tags)), isToldToAll)
 	found, err := r.askByRegister(ctx, &q, &Needs{Tags: tags, Sightings: true})
 	if err != nil || !isPatient || !found.Slow {
 		return found.Doubts, err
@@ -93,11 +94,19 @@ func (r *Roll) Sightings(ctx context.Context, tags []arrival.Tag, isPatient bool
 	return found.Doubts, err
 }
 
+// isToldToAll reports whether every node is to flag a sighting, so that the leader could only name them all.
+func isToldToAll(d arrival.Doubt) bool { return d.Sighting.Stage == arrival.Stopped }
+
 // askByRegister holds the roll call of a request that commits nothing, and has the leader check its claim.
-// If no leader answers, it asks all nodes. Sightings are then asked for until most members have answered, since a commit may follow once this node is back.
+// If no leader answers, or it insists on sightings from the start, it asks all nodes.
+// Sightings are then asked for until most members have answered, since a commit may follow once this node is back.
 func (r *Roll) askByRegister(ctx context.Context, q *Inquiry, n *Needs) (Findings, error) {
 	n.Asked, q.needsNoLeader = q.FirstByte, true
-	for claims := 0; ; claims++ {
+	claims := 0
+	if q.Insists && n.Sightings {
+		claims = MaxClaims
+	}
+	for ; ; claims++ {
 		leader, alive := r.directory.Leader()
 		if q.Shortlist = (Shortlist{}); alive && claims < MaxClaims {
 			q.Shortlist = r.Shortlist(n)

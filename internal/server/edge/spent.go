@@ -215,17 +215,18 @@ func (x *Exchange) checkAgainst(others []arrival.Doubt, body []byte, key string,
 	others = slices.DeleteFunc(others, func(d arrival.Doubt) bool {
 		return isForOwnKey(&d.Sighting) && d.Sighting.Key != keyHash || !isRest(&d) && !isRewound(&d.Sighting, body)
 	})
-	if len(others) == 0 {
-		return nil
-	}
-	used, err := x.isKeyUsed(key)
-	if err != nil {
-		return api.ProblemOf(err) // the doubts stay, since a proxy may send the same rest again
+	isNoRetry := func(d arrival.Doubt) bool { return isRest(&d) || d.Sighting.Key != keyHash }
+	used := false
+	if slices.ContainsFunc(others, isNoRetry) {
+		var err error
+		if used, err = x.isKeyUsed(key); err != nil {
+			return api.ProblemOf(err) // the doubts stay, since a proxy may send the same rest again
+		}
 	}
 	for _, d := range others {
 		first := d.Sighting
 		switch {
-		case used && (isRest(&d) || first.Key != keyHash): // it is not refused, so the rest may be yet to come
+		case used && isNoRetry(d): // it is not refused, so the rest may be yet to come
 			continue
 		case len(body) == 0:
 			return meaning.SpentStream()

@@ -12,7 +12,6 @@ import (
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/api"
 	"readgate/internal/server/httpapi"
-	"readgate/internal/verify/knownbug"
 )
 
 // A wideSite is a cluster, and which of its nodes are members.
@@ -105,21 +104,32 @@ func TestARestThatWaitsAtANodeThatIsCutOffIsRefused(t *testing.T) {
 }
 
 func TestARewoundStreamGetsThroughAtAFarNode(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := startWide(t, 7)
-		far := len(w.others) - 1
-		for node := range w.Nodes {
-			if from, to := nodetest.Address(node), nodetest.Address(w.others[far]); from != to {
-				w.Net.SetPath(from, to, memnet.Conditions{Delay: 350 * time.Millisecond})
-				w.Net.SetPath(to, from, memnet.Conditions{Delay: 350 * time.Millisecond})
-			}
-		}
-		time.Sleep(10 * time.Second)
-		answerOn(t, start(t, w.dial(t, 0), streamOf("first half, ")+"no chunk\r\n"))
-		time.Sleep(time.Second)
-		status := answerOn(t, start(t, w.dial(t, far), streamOf("first half, second half")+lastChunk)).status
-		knownbug.Open(t, "far-node-never-takes-rewound-upload", status == 200, "the whole stream got %d", status)
-	})
+	for name, c := range map[string]struct {
+		headers []string
+		retry   string
+		want    int
+	}{
+		"without a key": {nil, "first half, second half", 200},
+		"with a key":    {[]string{"Idempotency-Key: k"}, "first half, second half", 200},
+		"and no rest":   {nil, "second half", 400},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				w := startWide(t, 7)
+				far := len(w.others) - 1
+				for node := range w.Nodes {
+					if from, to := nodetest.Address(node), nodetest.Address(w.others[far]); from != to {
+						w.Net.SetPath(from, to, memnet.Conditions{Delay: 350 * time.Millisecond})
+						w.Net.SetPath(to, from, memnet.Conditions{Delay: 350 * time.Millisecond})
+					}
+				}
+				time.Sleep(10 * time.Second)
+				answerOn(t, start(t, w.dial(t, 0), streamOf("first half, ", c.headers...)+"no chunk\r\n"))
+				time.Sleep(time.Second)
+				equal(t, "the status", answerOn(t, start(t, w.dial(t, far), streamOf(c.retry, c.headers...)+lastChunk)).status, c.want)
+			})
+		})
+	}
 }
 
 func TestAShortRestIsRefusedThoughItOvertakesAllNewsOfItsStream(t *testing.T) {
