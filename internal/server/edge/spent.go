@@ -16,6 +16,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"readgate"
+	"readgate/internal/base/timing"
 	"readgate/internal/base/wait"
 	"readgate/internal/core/arrival"
 	"readgate/internal/server/api"
@@ -32,6 +33,8 @@ const (
 	shareAfter = 50 * time.Millisecond
 	// A body waits for endWithin to see what becomes of an upload that is still coming, and asks every askAgainAfter.
 	endWithin, askAgainAfter = 250 * time.Millisecond, 25 * time.Millisecond
+	// backWithin takes the place of endWithin if the upload's node does not answer. One that is just back takes about so long to count again.
+	backWithin = 2 * timing.AskTimeout
 	// useUpWithin is how long a refusal waits for a stream that keeps coming.
 	useUpWithin = time.Second
 )
@@ -298,15 +301,17 @@ func (x *Exchange) hasHeardOfUploads() bool {
 
 // askForUploads returns the other uploads of the request's session and shard that have had no final answer, at any node.
 func (x *Exchange) askForUploads(body []byte, tags []arrival.Tag) ([]arrival.Doubt, *api.Problem) {
+	began := time.Now()
 	isOpen := func(d arrival.Doubt) bool {
-		return d.Sighting.Stage == arrival.Pending && d.Dated && mayBeRest(&d.Sighting, body)
+		waited := time.Since(began)
+		return d.Sighting.Stage == arrival.Pending && (waited < endWithin || !d.Dated && waited < backWithin) && mayBeRest(&d.Sighting, body)
 	}
-	for began := time.Now(); ; wait.For(x.Ctx, askAgainAfter) {
+	for ; ; wait.For(x.Ctx, askAgainAfter) {
 		others, err := x.server.cfg.Gateway.Sightings(x.Ctx, tags...)
 		if err != nil {
 			return nil, api.ProblemOf(err)
 		}
-		if others = x.withoutOwnUpload(others); !slices.ContainsFunc(others, isOpen) || time.Since(began) >= endWithin {
+		if others = x.withoutOwnUpload(others); !slices.ContainsFunc(others, isOpen) {
 			return others, nil
 		}
 	}

@@ -307,3 +307,23 @@ func TestAKeysOutcomeOutranksTheDoubtOfItsStream(t *testing.T) {
 		})
 	}
 }
+
+func TestAWholeBodyPassesJustAfterTheNodeOfAFinishedUploadIsBack(t *testing.T) {
+	for _, backIn := range []time.Duration{0, 100 * time.Millisecond} {
+		t.Run(backIn.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c, dial := dialThree(t)
+				cut, next, third := (c.Leader()+1)%3, (c.Leader()+2)%3, c.Leader()
+				first := start(t, dial[cut], streamOf("first half, "))
+				defer first.Close()
+				time.Sleep(time.Second)
+				c.Net.Partition([]string{nodetest.Address(cut)}, []string{nodetest.Address(next), nodetest.Address(third)})
+				fmt.Fprint(first, lastChunk)
+				answerOn(t, start(t, dial[next], strings.Replace(bufferOf("x"), "plan", "notes", 1))).ok() // which finds the node away
+				answerOn(t, first).want(503, readgate.Unavailable)
+				time.AfterFunc(backIn, c.Net.Heal)
+				answerOn(t, start(t, dial[next], bufferOf("a new text"))).ok()
+			})
+		})
+	}
+}
