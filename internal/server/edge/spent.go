@@ -35,6 +35,8 @@ const (
 	endWithin, askAgainAfter = 250 * time.Millisecond, 25 * time.Millisecond
 	// backWithin takes the place of endWithin if the upload's node does not answer. One that is just back takes about so long to count again.
 	backWithin = 2 * timing.AskTimeout
+	// lastChunkWait is how long a stream has to show that what looked like its last chunk was only an empty piece.
+	lastChunkWait = 5 * time.Millisecond
 	// useUpWithin is how long a refusal waits for a stream that keeps coming.
 	useUpWithin = time.Second
 )
@@ -175,12 +177,16 @@ func (x *Exchange) CheckWhole(body []byte) *api.Problem {
 		x.Caller.Short = &x.change.short
 		return nil
 	}
+	ended := time.Now()
 	x.GoAlone()
 	x.Arrive()
 	if x.change.upload.Serial != 0 { // any other body has waited as long as it should
 		x.server.arrivals.AwaitEntered(x.Ctx)
 	}
 	others, p := x.askForUploads(body, x.uploadTags(nil, true))
+	if left := lastChunkWait - time.Since(ended); left > 0 && x.Req.Length == http1.Chunked {
+		wait.For(x.Ctx, left)
+	}
 	if p = cmp.Or(x.checkEnd(), p); p != nil { // more may have come meanwhile
 		return p
 	}

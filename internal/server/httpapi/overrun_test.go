@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"readgate/internal/server/api"
@@ -99,4 +100,15 @@ func TestAWriteWhoseRestComesLateIsNotCutShort(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAStreamIsNotCommittedInTheMomentAfterItsLastChunk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newStub()
+		stream := start(t, servePipes(t, httpapi.Config{Gateway: g}), streamOf("travel: 9")+lastChunk)
+		time.Sleep(4 * time.Millisecond) // in which a socket would show what follows an empty piece
+		synctest.Wait()
+		equal(t, "the commits", len(g.commits), 0)
+		answerOn(t, stream).ok()
+	})
 }
