@@ -138,6 +138,30 @@ All members share one disk, which costs most to the stores that write most.
 
 By the medians an accept takes 30 to 37% less CPU than in the first version, and the rate at load 3.2 is a third higher.
 
+### Release 9 against earlier builds
+
+These ran beside [the manual's comparison](../docs/performance.md#against-the-alternatives), by its method.
+
+| system | by | accepts/s | CPU per accept, µs | read p99, ms | commit p99, ms |
+|---|---|---|---|---|---|
+| **release 9** | HTTP | 15,195–15,979 | 710–739 | 37–42 | 52–59 |
+| release 8 | HTTP | 11,523–13,099 | 773–926 | 45–66 | 85–160 |
+| first version | HTTP | 7,606–8,979 | 1,207–1,451 | 94–105 | 180–257 |
+| **release 9** | HTTPS | 13,211–14,567 | 800–879 | 41–49 | 67–90 |
+| release 8 | HTTPS | 9,189–9,670 | 1,170–1,194 | 67–80 | 163–169 |
+| first version | HTTPS | 7,955–8,340 | 1,309–1,391 | 90–105 | 199–307 |
+| **release 9** | MCP | 11,427–12,105 | 934–984 | 57–62 | 103–126 |
+| release 8 | MCP | 8,425–9,711 | 1,146–1,296 | 81–116 | 148–219 |
+| **release 9** | MCP, TLS | 8,745–8,972 | 1,280–1,307 | 128–590 | 199–211 |
+| release 8 | MCP, TLS | 6,663–6,780 | 1,670–1,693 | 128–136 | 237–284 |
+
+By S3, with 256 sessions:
+
+| system | GETs/s | with TLS | PUTs/s | with TLS |
+|---|---|---|---|---|
+| **release 9** | 55,278–62,397 | 55,488–57,812 | 22,506–24,344 | 20,270–22,408 |
+| release 8 | 47,347–47,982 | 43,165–49,405 | 19,934–21,603 | 19,167–21,416 |
+
 ## Sizing
 
 These figures are from separate virtual machines. [Performance](../docs/performance.md) has those from one machine. The journal has every run, on [few servers](few-servers.md) and on [many](many-servers.md).
