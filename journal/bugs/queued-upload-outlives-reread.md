@@ -9,6 +9,11 @@ So is the retry of a rejected one, if every node has restarted since its last tr
 
 **Cause.** Until it is rejected, such an upload is just what `rclone copyto` sends for a file that was written before the read, and that must pass. Nodes keep the rejections in memory.
 
-**What was tried.** The file's date would tell that it is older than the read. But so is every file that an agent drafts, checks against a fresh read, and then uploads. No such rule was built.
+**What was tried.** The file's date would tell that it is older than the read. But so is every file that an agent drafts, checks against a fresh read, and then uploads. No such rule was built, since these two send the same requests, with the same date:
+
+1. An agent saves a file in a mount, and then fetches the shard. The mount uploads the file. That is stale.
+2. An agent drafts a file, fetches the shard, finds its draft still right, and runs `rclone copyto`. That must be accepted, and no further read would make its date newer.
+
+Rejections could outlast a restart in [a file of sightings](rest-of-stream-passes.md). That was built for both, tested only for broken uploads, and taken back.
 
 **Tests.** `TestAnUploadThatWaitedInAMountsQueueIsRejected` in `internal/server/httpapi`.
