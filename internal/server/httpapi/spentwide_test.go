@@ -153,3 +153,14 @@ func TestAShortRestIsRefusedThoughItOvertakesAllNewsOfItsStream(t *testing.T) {
 		})
 	}
 }
+
+func TestAShortRestIsRefusedAtANodeThatOnlyTheLeaderCanWarn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := startWide(t, 8)
+		w.Net.Cut(nodetest.Address(w.others[0]), nodetest.Address(w.others[4]))
+		first, next := w.dial(t, 0), w.dial(t, 4)
+		answerOn(t, start(t, first, streamOf("first half, ")+"no chunk\r\n"))
+		time.Sleep(time.Second)
+		answerOn(t, start(t, next, bufferOf("second half"))).want(400, api.BadRequest)
+	})
+}

@@ -11,7 +11,7 @@ import (
 
 // scripted names the ordinary tests that fail under some plants. Unlike a seed, such a test stays the same run when the product changes.
 var scripted = map[string]string{
-	"short-body-claims-nothing":           "server/httpapi TestAShortRestIsRefusedAmongManyNodesBeforeNewsOfItsStreamHasSpread",
+	"short-body-claims-nothing":           "server/httpapi TestAShortRestIsRefusedAtANodeThatOnlyTheLeaderCanWarn",
 	"orphan-stays-with-members":           "node TestCopyOutlivesItsNodeAndAllMembers",
 	"mark-hides-restart":                  "node TestMarkDoesNotHideThatItsNodeIsNoWitness",
 	"undoable-fetch-is-final":             "node TestNodeOfAFetchIsAskedOnlyWhileItCanTakeThatBack",
