@@ -1,6 +1,6 @@
 # kb9-lost-answer
 
-Status: fixed where the fetch's node can be asked, and its socket shows the loss. The rest is a limit of the idea.
+Status: fixed where the fetch's node can be asked, and its socket shows the loss. It is open while that node is away, and the rest is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 

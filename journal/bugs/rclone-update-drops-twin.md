@@ -41,6 +41,6 @@ It also does once the listing is 10 minutes old, the node has shown 4,096 more d
 
 With `--update`, two shards of one commit are compared by their MD5 digits, and so is a local file that has kept the date of one. `d6ae0848` copied those if the sizes differed, but skipped equal sizes even on rclone's defaults, which is worse. `--use-server-modtime` and `--modify-window` make one commit's dates equal.
 
-**Fix.** Every S3 delete puts what it removes in [the trash](../trash.md), in the same commit. The move now succeeds, as on any S3, and `readgate revert SHARD` brings the source back. That `--update` skips such a copy is [a limit that no node can lift](aws-sync-skips-twin.md).
+**Fix.** Every S3 delete puts what it removes in [the trash](../trash.md), in the same commit. The move now succeeds, as on any S3, and `readgate revert SHARD` brings the source back. That `--update` skips such a copy is [still open](aws-sync-skips-twin.md).
 
 **Test.** `TestWhatRclonesUpdateSkipsIsInTheTrash` in `internal/server/httpapi`.

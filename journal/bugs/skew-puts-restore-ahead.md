@@ -1,6 +1,6 @@
 # skew-puts-restore-ahead
 
-Status: fixed where the backup or the restore's second clock shows the skew. The rest is open, and for a restore it is a limit of the idea. A vouch goes by one node's clock.
+Status: fixed where the backup or the restore's second clock shows the skew. The rest is open. For a restore it is a limit of the idea once the skew passes any wait, such as the two minutes that were tried. A vouch goes by one node's clock.
 
 **Found by** reading the fix of [standby-restored-later-goes-back](standby-restored-later-goes-back.md), by a model.
 
