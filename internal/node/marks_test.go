@@ -298,6 +298,7 @@ func TestMarkDoesNotHideThatItsNodeIsNoWitness(t *testing.T) {
 		"it has restarted":               {beforeFetch: func(s *stage, node int) { s.Kill(node); s.Restart(node); s.AwaitReady() }},
 		"it has begun to stop":           {beforeFetch: func(s *stage, node int) { s.Nodes[node].BeginStop() }},
 		"its connections have broken":    {beforeCommit: func(s *stage, node int) { s.Kill(node); time.Sleep(2 * hop) }},
+		"it dies as the commit comes":    {beforeCommit: func(s *stage, node int) { s.Kill(node) }},
 		"its mark has grown old":         {beforeCommit: func(s *stage, node int) { cut(s, node); time.Sleep(250 * time.Millisecond) }},
 		"it has failed to answer this node": {beforeFetch: func(s *stage, node int) {
 			s.lose(rpc.RollCall, anyNode, node)

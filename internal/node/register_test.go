@@ -177,7 +177,7 @@ func TestHolderAsksOnlyTheNodeOfItsFetch(t *testing.T) {
 func TestNewMarksStandForTheNodesOfOldFetches(t *testing.T) {
 	for want, isTakenBack := range map[string]bool{"accepted": false, "stale_read": true} {
 		t.Run(want, func(t *testing.T) {
-			play(t, nodetest.Options{Nodes: several}, func(s *stage) {
+			playOn(t, []int{6, several}, nil, func(s *stage) {
 				_, first, next := s.roles()
 				var takeBack func()
 				for node := range s.Nodes {
@@ -198,7 +198,8 @@ func TestNewMarksStandForTheNodesOfOldFetches(t *testing.T) {
 				}
 				var got string
 				sent := s.measure(func() { got = s.Do(fmt.Sprint("agent put notes x node=", next)) })
-				if !strings.HasPrefix(got, want) || s.waits(next) == waited || sent[rpc.RollCall].frames > 2 {
+				questions := sent[rpc.RollCall].frames
+				if !strings.HasPrefix(got, want) || s.waits(next) == waited || questions > 2 || questions > 0 && !isTakenBack {
 					s.t.Errorf("the commit got %s, after %+v as questions and %d waits", got, sent[rpc.RollCall], s.waits(next)-waited)
 				}
 			})

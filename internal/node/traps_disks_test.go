@@ -269,6 +269,29 @@ func TestFullLogRefusesCommitsAndLosesNothing(t *testing.T) {
 	})
 }
 
+// Heartbeats say what the replicas have saved. Without them no checkpoint cuts the log, so the reason for a refusal outlasts it.
+func TestLogThatCannotBeCutRefusesCommitsBecauseItIsFull(t *testing.T) {
+	const logBytes = 16 << 10
+	playOn(t, []int{3}, func(cfg *node.Config) { cfg.LogBytes = logBytes }, func(s *stage) {
+		leader := s.Nodes[s.Leader()]
+		mend := s.lose(rpc.Heartbeat, anyNode, anyNode)
+		content, accepted := strings.Repeat("x", 1000), 0
+		got := s.Do("agent put plan " + content)
+		for ; strings.HasPrefix(got, "accepted"); got = s.Do("agent put plan " + content) {
+			if accepted++; accepted*len(content) > 3*logBytes {
+				s.t.Fatal("the log grew past its budget")
+			}
+		}
+		if reasons := leader.Reasons(); got != "unavailable" || accepted*len(content) < logBytes || !reasons.Has(node.LogFull) {
+			s.t.Fatalf("after %d accepts a commit got %s, and the leader says: %v", accepted, got, reasons)
+		}
+		mend()
+		s.eventually("the log was cut", func() bool { return !leader.Reasons().Has(node.LogFull) })
+		s.Run(fmt.Sprintf("auditor get plan => v%d %s", accepted, content))
+		s.Run(fmt.Sprint("agent put plan last => accepted v", accepted+1))
+	})
+}
+
 func TestFailedSyncStopsTheNodeAndAcknowledgesNothing(t *testing.T) {
 	var failing atomic.Int32 // one more than the index of the node whose syncs fail
 	failSyncs := func(cfg *node.Config) {
