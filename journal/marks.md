@@ -144,7 +144,7 @@ The table counts accepted stale retries. Half of them would overwrite their sess
 So the race that we had admitted [did pass stale plans](bugs/cut-off-node-tells-only-a-third.md), and [a second cure was needed](bugs/retry-outruns-a-partial-return.md). The cure costs a call to all for each commit while any node does not answer.
 The metric still counts such a commit under `some`. No retry that rested on a forgiven read and had a first copy passed in any of these histories.
 
-**The test that kills a node at the commit's instant.** The case that replaced it waits two hops, and so is weaker. On real nodes that commit was accepted 9 times of 9, and none before.
+**The test that kills a node at the commit's instant.** The case that replaced it waits two hops, and so is weaker. [It has since come back](looser-tests.md). On real nodes that commit was accepted 9 times of 9, and none before.
 But it has no first copy, so the node hides nothing. With a copy there, whole or not, it was rejected 36 times of 36. None of the six cases has a copy; `TestMarkDoesNotHideTheCopyOfAnotherCommit` has both the copy and the instant.
 
 **Under TLS** the two builds gave the same verdict in each of 37 histories, on a connection that had earned the right to stay open. A fetch was left unread, read in part, reset, closed or pipelined.
