@@ -13,7 +13,7 @@ Status: fixed.
 **Fix.** The next pass looks for the change, or the deletion, among the versions that syncs have written since the base. If it is there, it becomes the base. If only a part is, or the history is too short, that is a conflict.
 A file has no history. So after a kill, an edit is a conflict if the file may have been replaced, which its birth time tells. A pass that only fails records that it has replaced nothing.
 
-**Cost.** One request for the history, after a commit that failed or got no answer, if the shard has changed since. With a node of release 9 that is a conflict. The record's layout is the same.
+**Cost.** One request for the history, after a commit that got no answer, if the shard has changed since. With a node of release 9 that is a conflict. The record's layout is the same.
 
 **What remains.** A person who exactly reverses what was placed just before a kill gets it again. Without the kill, the reversal of an edit is a conflict.
 

@@ -29,6 +29,8 @@ type job struct {
 	// stored describes the shard, as it was fetched or has been written.
 	stored operator.Copy
 	decision
+	// unanswered is set if an earlier commit got no answer, and may yet be applied.
+	unanswered bool
 	// failure ends the job. If it is errMoved, the next try will be on newer facts.
 	failure error
 }
@@ -217,6 +219,7 @@ func (b *batch) plan(ctx context.Context, j *job) (err error) {
 	case j.want.sum == j.shard.sum:
 		b.update.intend(j.name, e, j.want, true)
 	default:
+		j.unanswered = e.moving != absent && !e.inward
 		if b.update.intend(j.name, e, j.file.text, false); j.shard.sum == e.base { // the commit can only be among the later versions
 			e.version = j.stored.Version
 		}
@@ -294,7 +297,13 @@ func (b *batch) recover(ctx context.Context, j *job) error {
 	}
 	arrived := includes(target, base, moving)
 	if !arrived && !e.inward && e.conflict == noCause && j.stored.Version != e.version {
-		arrived, err = (&history{batch: b, job: j}).wasSent(ctx, base, moving)
+		h := &history{batch: b, job: j}
+		if arrived, err = h.wasSent(ctx, base, moving); !arrived && err == nil && j.file.sum == base.sum {
+			// The file has taken it back, which would pass for no change. So in doubt it has arrived, and weigh sees the file go back.
+			var since steps
+			since, err = h.peoplesSteps(ctx)
+			arrived = err == nil && !since.complete
+		}
 	}
 	if arrived {
 		b.update.rebase(j.name, e, moving, e.inward)
@@ -339,6 +348,7 @@ func (b *batch) send(ctx context.Context, jobs []*job) error {
 			if jobs[0].failure = err; code == readgate.PreconditionFailed {
 				jobs[0].failure = errMoved
 			}
+			b.refused(ctx, jobs[0])
 			return nil
 		}
 	}
@@ -346,6 +356,18 @@ func (b *batch) send(ctx context.Context, jobs []*job) error {
 		return err
 	}
 	return b.send(ctx, jobs[len(jobs)/2:])
+}
+
+// refused records that a job's change is no longer on its way, unless another copy of it may have come first, as from a proxy.
+func (b *batch) refused(ctx context.Context, j *job) {
+	if j.unanswered {
+		return
+	}
+	past, err := b.remote.past(ctx, b.origin, j.name)
+	if err == nil && !slices.ContainsFunc(past.Versions, func(v operator.PastVersion) bool { return v.ByPerson && v.Version > j.stored.Version }) {
+		b.update.endMove(j.name, &j.entry)
+		b.update.set(j.name, j.entry)
+	}
 }
 
 // sent records a commit. After a merge the file is the base, since the shard is now made from it.

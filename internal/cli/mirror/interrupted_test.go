@@ -1,12 +1,19 @@
 package mirror_test
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
+	"io"
 	"net/http"
 	"runtime"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"readgate"
 	"readgate/internal/cli/mirror"
+	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 )
 
@@ -112,4 +119,75 @@ func TestAChangeThatWasNeverPlacedCastsNoDoubt(t *testing.T) {
 	s.save("board", board+"T4\n")
 	s.sync()
 	s.both("board", withTask+"T4\n")
+}
+
+func TestARefusedCommitCastsNoDoubt(t *testing.T) {
+	s := newSite(t)
+	s.save("plan", plan)
+	s.sync()
+	s.save("plan", retitle(plan))
+	var raced atomic.Bool
+	s.alice = s.through(func(w http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path != operator.SyncCommitPath || raced.Swap(true) {
+			return hasNoHistory(w, r)
+		}
+		s.put("plan", paid)
+		w.WriteHeader(http.StatusPreconditionFailed) // release 9 does not merge
+		_ = json.NewEncoder(w).Encode(api.Problemf(readgate.PreconditionFailed, "The shard has changed."))
+		return true
+	})
+	s.sync()
+	s.both("plan", retitle(paid))
+}
+
+// hasNoHistory answers a request for the history with nothing, which is what a node of release 9 tells.
+func hasNoHistory(w http.ResponseWriter, r *http.Request) bool {
+	if r.URL.Path == operator.SyncHistoryPath {
+		_, _ = w.Write([]byte("{}"))
+	}
+	return r.URL.Path == operator.SyncHistoryPath
+}
+
+func TestAnUndoAfterALostAnswerIsAConflict(t *testing.T) {
+	for _, hasHistory := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			s := newSite(t)
+			s.save("board", board)
+			s.sync()
+			s.save("board", withTask)
+			s.cutAtCommit(true)
+			agents := strings.Replace(withTask, "T3\n", "T3\nT4\n", 1)
+			s.put("board", agents)
+			if s.save("board", board); !hasHistory {
+				s.alice = s.through(hasNoHistory)
+			}
+			s.sync("conflict board")
+			s.want("board", board, agents)
+		})
+	}
+}
+
+func TestARepeatedCommitIsAppliedOnce(t *testing.T) {
+	s := newSite(t)
+	s.save("board", board)
+	s.sync()
+	s.save("board", withTask)
+	var repeated atomic.Bool
+	direct := s.alice
+	s.alice = s.through(func(_ http.ResponseWriter, r *http.Request) bool {
+		if r.URL.Path == operator.SyncCommitPath && !repeated.Swap(true) {
+			body, _ := io.ReadAll(r.Body)
+			r.Body = io.NopCloser(bytes.NewReader(body))
+			answer, err := direct.Open(s.Context(), r.Method, r.URL.Path, http.Header{operator.SyncOriginHeader: r.Header[operator.SyncOriginHeader]}, bytes.NewReader(body))
+			if err != nil {
+				s.Error(err)
+			} else {
+				answer.Body.Close()
+			}
+			s.put("board", board+"T3\n")
+		}
+		return false
+	})
+	s.sync()
+	s.both("board", board+"T3\n")
 }

@@ -259,6 +259,9 @@ func (o syncRoutes) commitOrMerge(ctx context.Context, by author, copies []Copy,
 			} else if !c.Merge || c.Absent || c.WasAbsent || !now.Exists {
 				return done, err
 			}
+			if others, failure := o.onlyOthersSince(ctx, by, c); !others { // this may be a second copy of the request
+				return done, cmp.Or(failure, err)
+			}
 			base, failure := o.Peek(ctx, c.Shard, c.Version)
 			content, ok := lines.Merge(base.Content, w.Content, now.Content)
 			if failure != nil || !ok || len(content) > readgate.MaxShardBytes {
@@ -273,4 +276,16 @@ func (o syncRoutes) commitOrMerge(ctx context.Context, by author, copies []Copy,
 			return done, err
 		}
 	}
+}
+
+// onlyOthersSince reports whether an author is known to have written none of the versions after a copy's.
+func (o syncRoutes) onlyOthersSince(ctx context.Context, by author, c *Copy) (bool, error) {
+	const most = 1024
+	changes, err := o.LastChanges(ctx, c.Shard, most)
+	for _, change := range changes {
+		if change.Version <= c.Version || change.Session == by.session {
+			return change.Version == c.Version, err
+		}
+	}
+	return false, err
 }
