@@ -651,3 +651,33 @@ func TestACheckoutThatTakesNoLockSettlesNoConflict(t *testing.T) {
 	s.sync()
 	s.both("plan", plan)
 }
+
+func TestARestoreOfAnIntentToAddIsAConflict(t *testing.T) {
+	for _, edit := range []string{"", "mine\n"} {
+		t.Run(edit, func(t *testing.T) {
+			s := newRepo(t)
+			s.put("new", "task\n")
+			s.put("edited", "first\nsecond\n")
+			s.sync()
+			s.run("add -N .;restore new")
+			s.write("new", edit)
+			s.save("edited", "first\nthird\n")
+			s.sync("conflict new")
+			s.want("new", edit, "task\n")
+			s.both("edited", "first\nthird\n")
+		})
+	}
+}
+
+func TestARestoreOfAPartlyCommittedFileIsAConflictOncePacked(t *testing.T) {
+	s := newRepo(t)
+	s.put("plan", paid)
+	s.sync()
+	s.write("plan", retitle(paid))
+	s.sync()
+	s.stage("plan", retitle(plan))
+	s.run("commit -m mine;restore .;gc")
+	s.write("plan", strings.Replace(retitle(plan), "hall", "room", 1))
+	s.sync("conflict plan")
+	s.want("plan", s.file("plan"), retitle(paid))
+}

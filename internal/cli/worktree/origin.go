@@ -201,10 +201,15 @@ func (c *comparison) replaced() bool {
 // fromStaged reports whether the file may have been made from a text that has only a part of the base's changes, as after git add -p.
 // An edit that is then staged leaves the same texts, but there the file is the older.
 func (c *comparison) fromStaged(q *Inquiry, staged Text) bool {
-	if !c.near || !c.Now.Exists || !staged.Exists || !c.undoesToward(c.left, nearlyAll) {
+	switch {
+	case !c.near || !c.Now.Exists || !staged.Exists:
+		return false
+	case !c.left.Exists && len(staged.Bytes) == 0: // as after git add -N
+		return c.mayBeFrom(staged, nearlyAll)
+	case !c.undoesToward(c.left, nearlyAll):
 		return false
 	}
-	if stored := q.storedAt(staged, c.BirthOf); stored != 0 && c.Born != 0 && stored != c.Born {
+	if stored := q.storedAt(staged, c.BirthOf); c.Born != 0 && stored != c.Born { // a packed text may be of any age
 		return stored < c.Born && (same(staged, c.Now) || c.mayBeFrom(staged, nearlyAll))
 	}
 	// The times cannot tell, so it is doubted if all that it does is to go back.
