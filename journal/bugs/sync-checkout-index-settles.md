@@ -12,4 +12,6 @@ Status: fixed.
 
 **Cost.** One question to git for a file that was replaced, unless a running sync saw an editor do that.
 
+**What remains.** An edit after that command, and a conflict that was settled for a deletion, are open, as [sync-takes-git-for-an-edit](sync-takes-git-for-an-edit.md).
+
 **Test.** `TestACheckoutThatTakesNoLockSettlesNoConflict`, in `internal/cli/mirror`.

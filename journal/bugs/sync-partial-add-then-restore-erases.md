@@ -14,6 +14,6 @@ The blob's birth time counts, since git sets its other times whenever it is adde
 **Cost.** With sync off and an editor that saves by renaming, to remove an agent's uncommitted line, stage that and save again is now a conflict.
 With `--once`, the independent test found three more, each a conflict once: to reword such a line, commit and edit again; to remove it, commit and run `git gc`; and to remove it after `git add -p`.
 
-**What remains.** A restore, an edit and a second `git add`, with no commit or pass between, leave no trace of the first staged text. That is the kind of [sync-restore-source-deletes](sync-restore-source-deletes.md).
+**What remains.** A restore, an edit and a second `git add`, with no commit or pass between, leave no trace of the first staged text. That is open, as [sync-takes-git-for-an-edit](sync-takes-git-for-an-edit.md).
 
 **Test.** `TestARestoreOfAPartlyStagedFileIsAConflict`, in `internal/cli/mirror`.

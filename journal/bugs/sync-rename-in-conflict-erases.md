@@ -12,6 +12,6 @@ Status: fixed.
 
 **Cost.** A deletion that was doubted needlessly is no longer sent once it is committed. Delete the conflict's copy.
 
-**What remains.** With no pass between the restore and the rename, git shows only what `git rm -f` and a new file leave, and the shard goes to the trash.
+**What remains.** With no pass between the restore and the rename, git shows only what `git rm -f` and a new file leave, and the shard goes to the trash. That is open, as [sync-takes-git-for-an-edit](sync-takes-git-for-an-edit.md).
 
 **Test.** `TestARenameSettlesNoConflict`, in `internal/cli/mirror`.

@@ -15,6 +15,6 @@ A file has no history. So after a kill, an edit is a conflict if the file may ha
 
 **Cost.** One request for the history, after a commit that got no answer, if the shard has changed since. With a node of release 9 that is a conflict. The record's layout is the same.
 
-**What remains.** A person who exactly reverses what was placed just before a kill gets it again. Without the kill, the reversal of an edit is a conflict.
+**What remains.** A person who exactly reverses what was placed just before a kill gets it again, which is open as [sync-undo-after-kill-dropped](sync-undo-after-kill-dropped.md). Without the kill, the reversal of an edit is a conflict.
 
 **Tests.** Those in `internal/cli/mirror/interrupted_test.go`.

@@ -681,3 +681,38 @@ func TestARestoreOfAPartlyCommittedFileIsAConflictOncePacked(t *testing.T) {
 	s.sync("conflict plan")
 	s.want("plan", s.file("plan"), retitle(paid))
 }
+
+func TestGitsCommandsBetweenTwoPassesEraseNothing(t *testing.T) {
+	stageOwnHunk := func(s *site) {
+		s.write("plan", retitle(paid))
+		s.sync()
+		s.stage("plan", retitle(plan))
+	}
+	keepTheShard := func(s *site, shard string) {
+		s.put("plan", shard)
+		s.write("plan", plan+"mine\n")
+		s.sync("conflict plan")
+		s.must(os.Rename(s.path(conflicts+"plan"), s.path("plan")))
+	}
+	edit := func(s *site) { s.write("plan", strings.Replace(s.file("plan"), "hall", "room", 1)) }
+	for name, history := range map[string]func(*site){
+		"a restore and a rename":       func(s *site) { s.run("restore plan;mv plan moved;commit -am rename") },
+		"a staged hunk is added again": func(s *site) { stageOwnHunk(s); s.run("restore plan"); edit(s); s.run("add plan") },
+		"a staged hunk is unstaged":    func(s *site) { stageOwnHunk(s); s.run("restore plan;restore --staged plan") },
+		"checkout-index and an edit":   func(s *site) { s.run("checkout-index -af"); edit(s) },
+		"the same after a conflict":    func(s *site) { keepTheShard(s, paid+"later\n"); s.run("checkout-index -af"); edit(s) },
+		"a deletion was kept":          func(s *site) { keepTheShard(s, none); s.run("checkout-index -af") },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newRepo(t)
+			s.put("plan", paid)
+			s.sync()
+			history(s)
+			before := s.shard("plan")
+			_, err := s.try(t.Context(), s.alice)
+			s.must(err)
+			after := s.shard("plan")
+			knownbug.Open(t, "sync-takes-git-for-an-edit", after == before, "the shard had %q, and has %q", before, after)
+		})
+	}
+}

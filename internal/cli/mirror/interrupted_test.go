@@ -15,6 +15,7 @@ import (
 	"readgate/internal/cli/mirror"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
+	"readgate/internal/verify/knownbug"
 )
 
 // cutAtCommit makes a pass that is stopped before the answer to its commit.
@@ -190,4 +191,20 @@ func TestARepeatedCommitIsAppliedOnce(t *testing.T) {
 	})
 	s.sync()
 	s.both("board", board+"T3\n")
+}
+
+func TestAnUndoAfterAKillIsNotDropped(t *testing.T) {
+	s := newSite(t)
+	s.save("board", board)
+	s.sync()
+	s.put("board", withTask)
+	m, err := s.open(s.alice, func(mirror.Event) { runtime.Goexit() }) // the batch records no more
+	s.must(err)
+	s.must(m.Once(t.Context()))
+	s.must(m.Close())
+	s.both("board", withTask)
+	s.write("board", board)
+	_, err = s.try(t.Context(), s.alice)
+	s.must(err)
+	knownbug.Open(t, "sync-undo-after-kill-dropped", s.file("board") == board, "the removed task is back in the file")
 }
