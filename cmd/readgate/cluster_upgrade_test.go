@@ -46,7 +46,7 @@ func TestANodeWaitsForEarlierBuildsAndForOneLater(t *testing.T) {
 		{map[string]int{"a": 9, "b": 8}, false, true, "a version before 9"},
 		{map[string]int{"a": 9, "b": 8}, true, false, ""},
 		{map[string]int{"a": 8}, true, false, "a version before 9"},
-		{map[string]int{"a": 9, "b": 4}, true, false, "a version before 9"},
+		{map[string]int{"a": 9, "b": 7}, true, false, "a version before 9"},
 	} {
 		if got := whyWait(c.versions, c.isEmpty, c.needsPeer); !strings.Contains(got, c.want) || c.want == "" && got != "" {
 			t.Errorf("%+v: %q", c, got)

@@ -14,4 +14,4 @@ Status: fixed.
 
 **Test.** `TestARespelledMarkIsNeverStored`.
 
-**Cost.** A PUT that has that word is compared with its base, which was not timed. The first form went by the tag alone. It would have refused about one honest claim in 65,536 for each run of four digits in its agent's name. That remains for a mark without letters.
+**Cost.** A PUT that has that word is compared with its base, which was not timed. The first form went by the tag alone. It would have refused about one honest claim in 65,536 for each run of four digits in its agent's name. The second [had a like fault](new-hashes-pass-for-marks.md).

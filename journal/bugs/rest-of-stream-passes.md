@@ -87,3 +87,14 @@ A 429 or 503 waits for a slow stream for a second, and then for its next bytes.
 
 **Four seeds after the fix.** Seeds 456, 466, 492 and 508 failed at `8532b0e9`. In each a PUT with a length was still in flight when its session sent a chunked one for the same shard and hung up, and the first got the 400.
 The simulation allowed that only if the chunked one had been sent first. But a retry can overtake its first copy, so no node can tell the two orders apart, and the simulation already allowed either for two chunked ones. It now does for these too. The four seeds pass with only that change.
+
+**What the wait for marks costs,** on a quiet machine of 32 cores. These are three alternating runs of `bench/compare --quick` on three nodes, of `18856c31` and its parent. Among three nodes every PUT without a digest now asks the other two.
+
+| | before | after |
+|---|---|---|
+| at load 1: the median commit, ms | 5.8 to 7.1 | 12.2 to 14.5 |
+| at load 1: CPU for each accept, µs | 934 to 1,063 | 1,024 to 1,165 |
+| at load 3: the median commit, ms | 14.8 to 19.2 | 30.2 to 38.4 |
+| at load 3: accepts a second | 12,569 to 14,142 | 12,226 to 13,845 |
+
+No cluster of many servers has run it.

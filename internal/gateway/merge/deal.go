@@ -21,7 +21,7 @@ type Deal struct {
 	// offered matches what looks like a mark, however it is spaced, and captures what stands for its tag. Every match has longest in it.
 	offered *regexp.Regexp
 	longest []byte
-	// word is its first run of plain letters, if any, which no tool respells.
+	// word is its first run of plain letters, if any, in lower case.
 	word []byte
 }
 
@@ -33,7 +33,7 @@ var letters = regexp.MustCompile(`[A-Za-z]+`)
 func newDeal(spelled string) *Deal {
 	d := &Deal{}
 	d.open, d.before, d.after, _ = cluster.CutDeal(spelled)
-	d.word = letters.Find([]byte(d.before + " " + d.after))
+	d.word = bytes.ToLower(letters.Find([]byte(d.before + " " + d.after)))
 	pattern := func(text string) string {
 		tokens := token.FindAllString(text, -1)
 		for i, word := range tokens {
@@ -215,7 +215,7 @@ func (f *markFinder) marksIn(text []byte, isFrame bool) []lookAlike {
 
 // MayHaveMarks is WritesMarks, but also takes a Put whose marks may have been respelled.
 func (d *Declaration) MayHaveMarks(w *readgate.Write) bool {
-	return d.WritesMarks(w) || d.Deal != nil && w.Kind == readgate.Put && bytes.Contains(w.Content, d.Deal.word)
+	return d.WritesMarks(w) || d.Deal != nil && w.Kind == readgate.Put && d.Deal.hasWord(w.Content)
 }
 
 // WritesMarks is HasMarks for a write's content and its edits.
@@ -291,7 +291,7 @@ func (t *Text) Unmarked(base *Text) (*Text, error) {
 // hasStrayTag reports whether an open entry of a base has gone, and a new one has the deal's word and its tag, which the base has nowhere.
 // A tool may have changed any other part of a mark, by escapes, quotes or padding.
 func (t *Text) hasStrayTag(base *Text) bool {
-	if !bytes.Contains(t.content, t.Deal.word) {
+	if !t.Deal.hasWord(t.content) {
 		return false
 	}
 	gone := map[string]bool{}
@@ -300,21 +300,33 @@ func (t *Text) hasStrayTag(base *Text) bool {
 			gone[tagOf(s.key)] = true
 		}
 	}
+	stored := sync.OnceValue(func() map[string]bool { return tagWords(base.content) })
 	for s := range t.beyond(base) {
-		text := t.textOf(s)
-		if !bytes.Contains(text, t.Deal.word) {
-			continue
-		}
-		for ; len(text) >= tagBytes; text = text[1:] {
-			if tag := text[:tagBytes]; gone[string(tag)] {
-				if !bytes.Contains(base.content, tag) {
+		if text := t.textOf(s); t.Deal.hasWord(text) {
+			for tag := range tagWords(text) {
+				if gone[tag] && !stored()[tag] {
 					return true
 				}
-				delete(gone, string(tag))
 			}
 		}
 	}
 	return false
+}
+
+func (d *Deal) hasWord(text []byte) bool { return bytes.Contains(bytes.ToLower(text), d.word) }
+
+// plainWord also matches an escape, which may be right before a word.
+var plainWord = regexp.MustCompile(`\\u[0-9A-Fa-f]{4}|[0-9A-Za-z]+`)
+
+// tagWords returns the words of a text that have the form of a tag. Part of a hash is none.
+func tagWords(text []byte) map[string]bool {
+	words := map[string]bool{}
+	for _, word := range plainWord.FindAll(text, -1) {
+		if len(word) == tagBytes {
+			words[string(bytes.ToLower(word))] = true
+		}
+	}
+	return words
 }
 
 func (t *Text) withoutMarks(base *Text) (*Text, error) {

@@ -54,3 +54,23 @@ func TestAMarkIsTakenOutOfALineWithTheStampsWord(t *testing.T) {
 		t.Errorf("it gave %q and %v", plain.Content(), err)
 	}
 }
+
+func TestATagCountsOnlyAsAWholeWord(t *testing.T) {
+	for _, deal := range []string{"[ ]=>[⏳ *]", "[ ]=>[review *]"} {
+		d := Declare(cluster.Declaration{Kind: "list", Deal: deal})
+		tag := tagOf(d.Parse([]byte("- [ ] a\n")).Open()[0])
+		base := d.Parse([]byte("- [ ] a\n- [x] b 9f" + tag + "c01\n"))
+		for sent, isMark := range map[string]bool{
+			"- [ ] review 0" + tag + "\n":     false,
+			"- [ ] review " + tag + "77e\n":   false,
+			"- [Review " + tag + "] a\n":      true,
+			`- review \u23f3` + tag + "] a\n": true,
+		} {
+			for _, from := range []*Text{base, d.Parse([]byte("- [ ] a\n"))} {
+				if _, err := d.Parse([]byte(sent)).Unmarked(from); (err != nil) != isMark {
+					t.Errorf("under %s, %q from %q gave %v", deal, sent, from.content, err)
+				}
+			}
+		}
+	}
+}

@@ -15,6 +15,7 @@ import (
 	"readgate"
 	"readgate/internal/core/cluster"
 	"readgate/internal/server/api"
+	"readgate/internal/verify/knownbug"
 )
 
 const (
@@ -149,6 +150,18 @@ func TestATrimOfABusyShardPassesAfterAnotherFetch(t *testing.T) {
 	s.do("PUT", "/s/ann/v1/shards/log", "a\nb\nc\nd\ne\nf\ng\n").ok()
 	s.do("GET", bobsShards+"log", "").ok()
 	s.do("PUT", bobsShards+"log", "f\ng\n").ok()
+}
+
+func TestATrimPassesThoughItsSessionIsResetBeforeEachAttempt(t *testing.T) {
+	s := serveWith(t, cluster.Choices{cluster.Merge: "log=log"})
+	s.do("PUT", annsShards+"log", "a\nb\nc\nd\ne\nf\n").ok()
+	passed := false
+	for i := 0; i < 5 && !passed; i++ {
+		s.do("DELETE", "/s/bob/v1/session", "")
+		s.do("GET", bobsShards+"log", "").ok()
+		passed = s.do("PUT", bobsShards+"log", "f\n").status == 200
+	}
+	knownbug.Open(t, "trim-never-passes-beside-other-work", passed, "five attempts were refused")
 }
 
 // Each shard starts with the entries a to f. "+g" has ann add one, "-a" has her remove one, and "get" is bob's fetch. Any other step is his PUT and its answer.
