@@ -29,16 +29,15 @@ A page was changed where the page was wrong. Where the product falls short, the 
 | A full log | All requests are refused at twice its budget. Other partitions go on. | `Peer.LogFull` leaves out the copied events of partitions that are down. The row says so. |
 | When the next node may stop | After `/readyz`, or only with every node up. | The steps of an upgrade ask for both, and `/stopz` now answers the question. |
 | A pair's reboot | Either can reboot without help. A pair can still wait. | The page names the case, which is [**open**](bugs/pair-needs-absent-member.md). |
-| Restored tokens | `token resume` puts them in force. S3's must be issued again. | They work, except as an S3 secret by themselves, as the restore's steps say. **The help still omits that.** |
+| Restored tokens | `token resume` puts them in force. S3's must be issued again. | They work, except as an S3 secret by themselves, as the restore's steps say. The help now says so. |
 | An issuer's withdrawn key | It works for five minutes. Known keys work while the issuer is down. | It works until nodes reach the issuer, with no bound. The page says so. |
 | Exceptions to revocation | There is one. A retired first admin token can also vouch at a node that missed its retirement. | The page on access and the **open** bug's row name both. |
-| What goes to the trash | Also what `sync` removes. The help names only S3 deletes, `rm` and `revert`. | The first. **The help still omits `sync`.** |
+| What goes to the trash | Also what `sync` removes. The help names only S3 deletes, `rm` and `revert`. | The first. The help now names it. |
 | A purge on full disks | It works. It takes free room, and a full node exits. | A full node now runs on a reserve, and a purge works while that lasts. The page says so. |
 | Commands on nearly full disks | They go on. `rm` and `revert` get 503 much sooner. | Those two need room in the trash. The design says so. |
-| The default of `--tokens` | The help of `cluster init` and `join` says `auto`. The manual says `required`. | They write `required`. **The help is still wrong,** which is listed. "Anywhere but `up`" and "off loopback" agree for that reason. |
+| The default of `--tokens` | The help of `cluster init` and `join` says `auto`. The manual says `required`. | They write `required`. The help now says so. "Anywhere but `up`" and "off loopback" agree for that reason. |
 | When a follower exits | Only at its start. Also while it runs, beside another cluster's. | The first is about outages alone. The page says so, and that both followers may exit. |
 
-The three errors in the commands' help were left, because this pass changed only documents.
 
 ## Two faults that were seen on the way
 

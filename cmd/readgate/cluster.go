@@ -39,6 +39,7 @@ func (e *enrolment) command(cmd *cobra.Command) *cobra.Command {
 	e.nodeFlags.SortFlags = false
 	e.addFlags(e.nodeFlags)
 	e.tuning = newTuning()
+	e.tuning.flags.Lookup("tokens").DefValue = "required" // also on loopback, where a balancer's clients look like local ones
 	e.nodeFlags.AddFlagSet(e.tuning.flags)
 	cmd.Args, cmd.Flags().SortFlags = cobra.NoArgs, false
 	e.home = "/var/lib/readgate"
@@ -66,7 +67,7 @@ func (e *enrolment) complete(home *enroll.Home, secret *enroll.Secret, id cluste
 		return err
 	}
 	settings := map[string]any{"dir": home.Data, "identity": home.Identity, "admin-token-file": home.AdminToken, "seeds-file": home.Seeds}
-	settings["tokens"] = "required" // also on loopback, where a balancer's clients look like local ones
+	settings["tokens"] = e.nodeFlags.Lookup("tokens").DefValue
 	maps.Copy(settings, givenSettings(e.nodeFlags))
 	settings["address"], settings["listen"] = e.address, e.listen
 	settings["seeds"] = slices.Compact(slices.Sorted(slices.Values(slices.Concat(e.seeds, secret.Seeds))))

@@ -37,7 +37,7 @@ func newRuleFlags() ruleFlags {
 	f.Bool(cluster.Turns, true, "whether the cluster gives the writers of a contended shard turns")
 	f.Duration(cluster.Patience, timing.AnswerWithin, "how long the cluster's clients wait for an answer, and so can be held for a turn")
 	f.Duration(cluster.KeyRetention, time.Hour, "how long the cluster holds the outcomes of idempotency keys")
-	f.Duration(cluster.TrashRetention, cluster.DefaultTrashRetention, "how long the cluster's trash keeps what an S3 delete or rm has removed")
+	f.Duration(cluster.TrashRetention, cluster.DefaultTrashRetention, "how long the cluster's trash keeps what an S3 delete, rm or sync has removed")
 	f.Int(cluster.MaxReads, 10_000, "the distinct reads past which the cluster prunes a session; agents may rely on 10000")
 	f.StringSlice(cluster.BehindHTTPProxy, nil, "a `list` such as 10.0.9.0/24,holder:planners of the HTTP proxies' networks and the holders behind them, for whom a dropped answer can let a stale commit through; true for all, false for none")
 	f.Lookup(cluster.BehindHTTPProxy).NoOptDefVal = "true"

@@ -158,7 +158,8 @@ func tokenResumeCommand() *cobra.Command {
 		Use:   "resume (ID... | --all)",
 		Short: "Put tokens that a restore or a vouch has suspended in force again",
 		Long: "Put tokens that a restore or a vouch has suspended in force again.\n\n" +
-			"A backup cannot say which of its tokens were revoked later. Revoke those again before you use --all.",
+			"A backup cannot say which of its tokens were revoked later. Revoke those again before you use --all.\n" +
+			"A restored token cannot sign for S3 by itself.",
 	}
 	cmd.Flags().BoolVar(&asked.All, "all", false, "resume every suspended token")
 	return withClient(cmd, func(ctx context.Context, client *admin.Client, ids []string) error {

@@ -22,8 +22,8 @@ import (
 func trashCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "trash",
-		Short: "List or purge what S3 deletes, rm and revert have removed",
-		Long: `List or purge what S3 deletes, rm and revert have removed.
+		Short: "List or purge what S3 deletes, rm, sync and revert have removed",
+		Long: `List or purge what S3 deletes, rm, sync and revert have removed.
 
 What revert has replaced stays until it is purged. The rest stays for the cluster's
 --trash-retention, seven days by default. readgate get SHARD --version V prints a
