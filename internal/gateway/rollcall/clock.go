@@ -44,12 +44,12 @@ func (f floors) at(own time.Duration) (reached time.Duration) {
 // A ceiling is a report, by when it was made and when it came. The zero value bounds nothing.
 type ceiling reading
 
-// at returns what the leader's clock had not passed at some time.
+// at returns what the leader's clock had not passed at some time. It is never below 0, which is the mark of a node that has not looked.
 func (c ceiling) at(own time.Duration) time.Duration {
 	if c.leaders == 0 {
 		return math.MaxInt64
 	}
-	return c.leaders + own - c.own + (own-c.own).Abs()/timing.DriftShare
+	return max(0, c.leaders+own-c.own+(own-c.own).Abs()/timing.DriftShare)
 }
 
 // lower returns the better of two ceilings. One that a summary contradicts is from before this node's clock stood still.

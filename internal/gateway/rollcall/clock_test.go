@@ -1,10 +1,13 @@
 package rollcall
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"readgate/internal/base/timing"
+	"readgate/internal/core/event"
+	"readgate/internal/core/register"
 )
 
 func TestAMarkThatLagsIsPlacedHoweverOftenSummariesCome(t *testing.T) {
@@ -37,5 +40,21 @@ func TestAFloorIsSoonRightAgainAfterTheLeadersClockHasStoodStill(t *testing.T) {
 	}
 	if got, want := f.at(now), time.Hour+now-2*time.Second; got != want {
 		t.Errorf("the leader's clock is taken to have reached %v, and not %v", got, want)
+	}
+}
+
+// Log time stands still in an outage, so in a new cluster a request that has waited through one may be older than all of it.
+func TestAMarkWithNoLookPassesNoRequestFromBeforeLogTimeBegan(t *testing.T) {
+	const asked, now, logTime = time.Second, 4 * time.Second, 2 * time.Second
+	s := &summary{ceiling: ceiling{own: now, leaders: logTime}}
+	s.Term, s.Era, s.Now.Time, s.Nodes = 2, 1, logTime, make([]register.Standing, 3)
+	unreported, unlooked, looked := &s.Nodes[0], &s.Nodes[1], &s.Nodes[2]
+	unreported.Node, unlooked.Node, looked.Node = 1, 2, 3
+	unlooked.Filed, looked.Looked = 10, logTime
+
+	list := Shortlist{need: need{upTo: 10, looked: asked, asked: asked}, isPatient: true}
+	want := []event.Server{event.ServerOf(unreported.Node), event.ServerOf(unlooked.Node)}
+	if m := new(Roll).measure(&list, s); !slices.Equal(m.late, want) || m.passed != 1 {
+		t.Errorf("%d marks have passed and %v are late, want 1 and %v", m.passed, m.late, want)
 	}
 }
