@@ -106,6 +106,30 @@ func TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost(t *testing
 	})
 }
 
+// No node can tell whether its client has seen a refusal that the key does not store. The control is a copy that it has turned away.
+func TestRetryGainsNothingFromAResetAfterItsFirstCopysRefusalWasLost(t *testing.T) {
+	for name, isTurnedAway := range map[string]bool{"refused": false, "turned away": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, nodetest.Options{Nodes: 3, MaxReads: 1}, func(s *stage) {
+				s.Run("owner put plan 1 => accepted v1 \n agent get plan => v1 1 \n agent get news => v0 absent \n owner put plan 2 => accepted v2")
+				if g := s.Nodes[0].Gateway(); isTurnedAway {
+					g.Arrivals().Add(arrival.Entry{Span: g.SpanSince(time.Now()), Session: readgate.SessionID("agent")}, "k")
+				} else {
+					s.on(0, "agent put plan old key=k => session_pruned")
+				}
+				s.Run("sleep 100ms \n agent reset => done \n agent get plan => v2 2")
+				got := s.Do("agent put plan old key=k node=0")
+				rejected := got == "unread_target plan" || got == "session_pruned"
+				if !rejected && (isTurnedAway || got != "accepted v3") {
+					s.t.Fatalf("the retry got %q", got)
+				} else if !isTurnedAway {
+					knownbug.Open(s.t, "kb7-retry-after-503", rejected, "the stale plan got %q", got)
+				}
+			})
+		})
+	}
+}
+
 // A heldBack is a connection whose client hung up long ago, or is still waiting. A hang-up shows only after a wait.
 type heldBack struct {
 	since         time.Time

@@ -47,6 +47,13 @@ The last two rows can also happen if the copy's node takes over 50 ms to answer,
 
 One more case is open. If the session has written the shard of a forgiven read without a key, a `stale_read` for any shard still lets the next fetch end them all. [Demanding the name there was built](unrelated-rejection-forgives-plan.md), and the checker of histories calls the rejection that follows groundless, since the session's write ended that read. It is to learn no new excuse.
 
+**A lost refusal** is open too, and needs no fault of a node. A 410, a 412 or any other final error is not stored under the key, and ends the node's entry of the first copy.
+If that answer is lost, the retry is dated by its own arrival. So a stale plan that got `session_pruned` passes if its session is reset and fetches before the retry.
+Seed 4100815 of `a5415008` led to this, with a DELETE. Its client gave up just as the 410 was made. That removed the entry, though a second copy was still waiting in the node, and entered it again 4.5 ms later.
+A third copy came to another node in between, and the audit found the entry. That copy was refused as well. A call to all at its arrival would have found nothing either.
+No fix was tried. Keeping the entry would date by it the commit of an agent that has seen the error, reads again, and sends the same bytes with the same key. It would also keep a flag for each such error.
+`TestRetryGainsNothingFromAResetAfterItsFirstCopysRefusalWasLost` in `internal/node` shows it.
+
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
 **Test.** `rollcall_test.go`, `forgiven_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.
