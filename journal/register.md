@@ -68,7 +68,7 @@ Three of about 1,000 seeds of `a5415008` failed the audit of skipped roll calls.
 |---|---|---|
 | 4100352 | [A node that had never reported counted as having looked.](bugs/empty-mark-passes-in-new-cluster.md) | fixed |
 | 4100815 | [A refusal that is not stored had ended the first copy's entry.](bugs/kb7-retry-after-503.md) | open |
-| 4100142 | The audit is wrong. The copy that it found came 4 ms after the commit, at position 365, and the commit was judged from 364. `widenSpan` ignores such a copy, but the audit compares it only with the session's last change, at 367. | The audit is unchanged, so other seeds may fail in this way. |
+| 4100142 | The audit is wrong. The copy that it found came 4 ms after the commit, at position 365, and the commit was judged from 364. `widenSpan` ignores such a copy, but the audit compares it only with the session's last change, at 367. | The audit now asks both, as the product does. This seed and 4101481 then passed. |
 
 The last is probably commoner since a short PUT waits for marks from after its arrival. Those cover any later view, so it no longer asks again when its session changes.
 
