@@ -1,6 +1,6 @@
 # kb9-lost-answer
 
-Status: fixed where the fetch's node can be asked, and its socket shows the loss. It is open while that node is away, and the rest is a limit of the idea.
+Status: fixed where the fetch's node can be asked, and its socket shows the loss. It is open while that node is away, [two more cases are open](lost-answer-misjudged.md), and the rest is a limit of the idea.
 
 **Found by** the project's own docs and journal, which stated it as a limit. The independent check of clients' records, by a model, wrote a script for it.
 
@@ -27,8 +27,11 @@ Status: fixed where the fetch's node can be asked, and its socket shows the loss
 
 **Fifth fix.** From version 9 on, an answer whose acknowledgement is [overdue](../undoing.md#an-answer-that-the-network-is-losing) helps no commit. Blind writes from 70 to 400 ms after a lost answer fell from 30 of 30 to none.
 
-**Sixth fix.** That left the first 50 ms and a round trip. A node that is asked about a session now [looks at the connections](../undoing.md#from-the-first-moment) of its latest answers, so no unacknowledged answer helps.
+**Sixth fix.** That left the first 50 ms and a round trip. A node that is asked about a session now [looks at the connections](../undoing.md#from-the-first-moment) of its latest answers, so no unacknowledged answer helps while its socket is open.
 A conditional GET and a diff wait for the acknowledgement as a commit does. The same connection's next request is proof, and waits for nothing.
+
+**Seventh fix.** The independent test of the sixth, by a model, pipelined a request 40 ms behind an answer that was being lost. That request ended the watch, and 12 of 12 blind writes passed, on that connection or at another node. Release 9 does the same.
+The node had checked that a request acknowledges the answer only where proof was owed. It now checks after every watched answer, and otherwise goes on watching. That costs a system call for each request that follows a read on its connection, which has not been timed.
 
 **What is left.** In each of these the node sees the same packets as for an answer that the agent read, which must count:
 - A library read the answer and dropped it. MCP's Python SDK (1.28.1) does that at its `read_timeout_seconds`: it sends no notice, and reads the answer in the background.
@@ -37,7 +40,7 @@ A conditional GET and a diff wait for the acknowledgement as a commit does. The 
 
 These permit a write after a fetch that needs no proof, and end no stale read:
 - The answer lies unread in an open socket, or is dropped after more than 1 s, or 25 s for a download.
-- The client asked for `Connection: close` under TLS.
+- The client asked for `Connection: close` under TLS, and left the answer unread. If it was lost, the node could tell, so [that is a bug](lost-answer-misjudged.md).
 
 Those are alike too: a client that has read its answer and keeps the connection sends nothing more than one that has not read it. Only `Connection: close` on every fetch would tell them apart.
 That was not built. The client closes first, so it would hold a port for a minute for each fetch, and a client that always resets could never write.
@@ -55,5 +58,13 @@ That was built, and failed four tests of the contract. [The journal](../undoing.
 
 **Cost.** A timer for each answer that shows a read, and a connection for each fetch that needs proof.
 A commit that follows its fetch at once on another connection, or at another node, waits for the delayed acknowledgement: up to about 50 ms on Linux. Its median rose from 3 or 4 ms to between 15 and 31. An agent that thinks for 50 ms pays nothing. Each fetch takes two more locks.
+The shipped `nginx.conf` spreads requests over nodes and pooled connections, so behind it even an agent with one connection waits. The independent test of the sixth fix made one run each, on a busy machine:
 
-**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing` tests the fifth fix, `flight_linux_test.go` the sixth, and `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.
+| | `dce5428a` | `1768d0bc` |
+|---|---|---|
+| median PUT right after its GET, through nginx | 5 ms | 50 ms |
+| the same through HAProxy | 4 ms | 5 ms |
+| accepts of a hot shard in 5 s through nginx, with 10 writers that do not think | 272 | 106 |
+| the same with 60 | 343 | 141 |
+
+**Tests.** `TestCommitLogsTheTakeBackThatAnotherNodeHasYetTo` and `trace_test.go` in `internal/node`. `witness_linux_test.go`, `proof_linux_test.go` and `takeback_linux_test.go` in `internal/server/httpapi`. `TestFirstFetchThatTheNetworkIsStillLosingPermitsNothing` tests the fifth fix, `flight_linux_test.go` the sixth and seventh, and `TestFirstFetchThatLiesUnreadInAnOpenSocketPermitsNothing` shows what is left.

@@ -176,9 +176,9 @@ func (c *Conn) CheckReset() {
 func (c *Conn) LastSeenOpen() time.Time { return socket.LastSeenOpen(c.socket) }
 
 // noteRequest is called when a request begins that was not seen to be pipelined. If it had followed the answer,
-// it would have acknowledged all of it. That costs a system call, so it is checked only where the client owes proof.
+// it would have acknowledged all of it. Otherwise it is pipelined after all, and the watch goes on.
 func (c *Conn) noteRequest() {
-	if !c.watch.asked || !socket.FlightOf(c.socket).Unacknowledged {
+	if !c.watch.asked && !c.watch.isOn() || !socket.FlightOf(c.socket).Unacknowledged {
 		c.report(Taken)
 		c.watch.asked = false
 	}

@@ -1,6 +1,7 @@
 package httpapi_test
 
 import (
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -10,9 +11,10 @@ import (
 	"readgate/internal/base/timing"
 	"readgate/internal/node/nodetest"
 	"readgate/internal/server/httpapi"
+	"readgate/internal/verify/knownbug"
 )
 
-// These tests are of a request that closely follows a first fetch, on another connection.
+// These tests are of a request that closely follows a first fetch.
 
 // delayAcknowledgement has the client's host put off its next one, as Linux does by itself once a connection has been used.
 func (w *wire) delayAcknowledgement() {
@@ -69,4 +71,57 @@ func TestNotModifiedIsNotLostToADelayedAcknowledgement(t *testing.T) {
 		other.say(head("GET "+bobsBudget, tag))
 		equal(t, "the status", other.answer().status, http.StatusNotModified)
 	})
+}
+
+func TestCommitDoesNotVouchForALostAnswerOnItsConnection(t *testing.T) {
+	afterEachFetch(t, (*wire).deafen, func(_ string, fetching, other *wire) {
+		time.Sleep(20 * time.Millisecond) // so that the node does not see it as pipelined
+		fetching.say(put(bobsBudget, "unseen"))
+		time.Sleep(600 * time.Millisecond) // its answer is lost too
+		other.say(head("GET " + annsShards + "budget"))
+		equal(t, "the content", other.answer().body, "900")
+	})
+}
+
+func TestNextRequestDoesNotVouchForALostAnswer(t *testing.T) {
+	afterEachFetch(t, (*wire).deafen, func(_ string, fetching, other *wire) {
+		for _, w := range []*wire{fetching, other} {
+			time.Sleep(20 * time.Millisecond) // so that the node does not see it as pipelined
+			w.say(head("GET /healthz"))
+		}
+		other.answer().ok()
+		other.say(put(bobsBudget, "unseen"))
+		equal(t, "the blind write's status", other.answer().status, http.StatusConflict)
+	})
+}
+
+// A slow machine can hide the next two bugs, since the take-back then comes first. So each has many tries to show.
+
+func TestLostAnswerThatEndsAConnectionOfTLSPermitsNothing(t *testing.T) {
+	s := serveHabits(t)
+	s.do("PUT", annsShards+"budget", "900").ok()
+	got := http.StatusConflict
+	for try := 0; try < 20 && got == http.StatusConflict; try++ {
+		budget, w := fmt.Sprintf("/s/eve-%d/v1/shards/budget", try), s.connect()
+		w.do(head("GET /healthz")).ok()
+		w.deafen()
+		w.send(head("GET "+budget, "Connection: close"))
+		<-s.gateway.settled
+		time.Sleep(timing.MaxBlindSpell) // no stall dates a new connection's request from so long before it was opened
+		got = s.dial(put(budget, "unseen")).answer().status
+	}
+	knownbug.Open(t, "lost-answer-misjudged", got == http.StatusConflict, "the blind write got %d", got)
+}
+
+func TestLostFetchDoesNotSpoilItsRepeat(t *testing.T) {
+	rejected := false
+	for try := 0; try < 7 && !rejected; try++ {
+		afterEachFetch(t, (*wire).deafen, func(_ string, _, other *wire) {
+			other.say(head("GET " + bobsBudget))
+			equal(t, "the content", other.answer().body, "900")
+			other.say(put(bobsBudget, "800"))
+			rejected = other.answer().status == http.StatusConflict || rejected
+		})
+	}
+	knownbug.Open(t, "lost-answer-misjudged", !rejected, "an honest commit was rejected")
 }
