@@ -60,14 +60,15 @@ The first two are the review's prototypes, with its figures: one run each on six
 - **One lock will do for the register.** A page of 8,192 flags took 5 ms on a busy machine, and after a flood 120 nodes would send theirs at once. The index now has 256 shards, pages have 2,048, and a lost process's flags are swept out later.
 - **A commit can check its upload again with the request's head.** A parked commit has none. Half of the first 16 seeds crashed.
 
-## Three seeds that failed the audit
+## Seeds that failed the audit
 
-Three of about 1,000 seeds of `a5415008` failed the audit of skipped roll calls. In none was the commit accepted.
+These seeds of `a5415008`, among about 1,000, failed the audit of skipped roll calls. Only in 4101159 was the commit accepted, and it was not stale.
 
 | seed | cause | state |
 |---|---|---|
 | 4100352 | [A node that had never reported counted as having looked.](bugs/empty-mark-passes-in-new-cluster.md) | fixed |
 | 4100815 | [A refusal that is not stored had ended the first copy's entry.](bugs/kb7-retry-after-503.md) | open |
+| 4101159 | [The first copy was not yet identified, and its retry had another path.](bugs/kb7-retry-after-503.md) | open |
 | 4100142 | The audit is wrong. The copy that it found came 4 ms after the commit, at position 365, and the commit was judged from 364. `widenSpan` ignores such a copy, but the audit compares it only with the session's last change, at 367. | The audit now asks both, as the product does. This seed and 4101481 then passed. |
 
 The last is probably commoner since a short PUT waits for marks from after its arrival. Those cover any later view, so it no longer asks again when its session changes.

@@ -54,6 +54,14 @@ A third copy came to another node in between, and the audit found the entry. Tha
 No fix was tried. Keeping the entry would date by it the commit of an agent that has seen the error, reads again, and sends the same bytes with the same key. It would also keep a flag for each such error.
 `TestRetryGainsNothingFromAResetAfterItsFirstCopysRefusalWasLost` in `internal/node` shows it.
 
+**A retry by another path** is open as well. A copy that a node cannot identify is filed under its sender, key and path, as in release 9. The path is hashed as it is spelt.
+So a retry that takes another route, or escapes the name differently, does not find it until that node has identified it. A stale plan then passes on a fetch in between. A client that repeats its request unchanged is safe.
+Seed 4101159 of `a5415008` showed this. An S3 PUT waited 3.8 s at a node in an outage, and got 503. It was filed under a path with `%2F` for each slash of the name.
+The retry was a plain PUT at another node, and its claim had the flag of the path with slashes. The first node identified its copy 3 ms before the retry was accepted, and the audit found that entry.
+That write was blind and its session had no reads, so no stale plan passed there. A call to all would have missed the copy too until then.
+No fix was tried. Hashing the unescaped path would cure this seed, but not a retry by another route, and nodes of release 9 ask and tell by the old tag.
+`TestRetryIsDatedByAnUnidentifiedCopyThatHadAnotherPath` in `internal/server/httpapi` shows a stale plan that is accepted.
+
 **Cost.** See [the roll call's](../roll-call.md#results). A node keeps up to 65,536 keys of its own and as many of others', and judges up to 1,024 refused writes. A retry whose session has replaced reads for over a second since the first copy gets `unread_target`.
 
 **Test.** `rollcall_test.go`, `forgiven_test.go`, `TestStalePlanThatWasNeverRejectedDoesNotPassWhileANodeIsSilent`, `TestRetryAfterAnOutageGainsNothingFromAFetchInBetween`, `TestRetryIsDatedByTheFirstCopyThatItsNodeTurnedAway` and `TestRefusedCommitIsAppliedOnlyByItsRetry` in `internal/node`. `TestRetryGainsNothingFromAFetchInBetweenThoughItsFirstNodeIsLost` shows what is left.

@@ -307,6 +307,30 @@ func TestRetryIsDatedByACopyThatAnotherNodeCouldNotIdentify(t *testing.T) {
 	}
 }
 
+// A copy of no known session is found only by its sender, key and path. The control is the retry's own path.
+func TestRetryIsDatedByAnUnidentifiedCopyThatHadAnotherPath(t *testing.T) {
+	for name, path := range map[string]string{"the same": bobsBudget, "another": "/s/bob/v1/shards/%62udget"} {
+		t.Run(name, func(t *testing.T) {
+			withAFollowerToCut(t, func(t *testing.T, nodes *nodetest.Cluster, leader, follower int, _ func()) {
+				server := httpapi.New(httpapi.Config{Gateway: nodes.Nodes[follower].Gateway(), Naming: func() (cluster.Naming, bool) { return cluster.Naming{}, false }})
+				sound, starting := pipeNode(t, nodes.Nodes[leader], 0), &pipedNode{server, t, listenOnPipes(t, server)}
+				bearer, _ := sound.issue(0)
+				sound.leaveStale(bearer)
+				answerOn(t, starting.send("PUT "+path, "stale", bearer, "Idempotency-Key: k")).want(http.StatusServiceUnavailable, readgate.Unavailable)
+				sound.do("GET "+bobsBudget, "", bearer).ok()
+				time.Sleep(10 * time.Millisecond)
+				retry := answerOn(t, sound.send("PUT "+bobsBudget, "stale", bearer, "Idempotency-Key: k"))
+				if path == bobsBudget || retry.status != http.StatusOK {
+					retry.want(http.StatusConflict, api.StaleRead)
+				}
+				if path != bobsBudget {
+					knownbug.Open(t, "kb7-retry-after-503", retry.status == http.StatusConflict, "the stale plan was accepted")
+				}
+			})
+		})
+	}
+}
+
 func TestRetryIsDatedByAFirstCopyThatWaitedForTheNaming(t *testing.T) {
 	for _, path := range []string{"/v1/shards/budget?task=bob", "/docs/budget?task=bob"} {
 		for name, outage := range map[string]time.Duration{"it still waits": time.Second, "it got 503": 10 * time.Second} {
