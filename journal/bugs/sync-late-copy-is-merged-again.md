@@ -10,6 +10,6 @@ Status: fixed.
 
 **Fix.** It merges only if the history shows that the same author has written nothing since the commit's base. Otherwise it answers 412, and sync looks for its change in the history.
 
-**Cost.** One read of the history for each merge at the node, which has not been timed. Two directories with one holder's token merge their races at the client.
+**Cost.** One read of the history for each merge at the node, which has not been timed. Two directories with one holder's token merge their races at the client, where [one can starve](sync-same-token-starves.md).
 
 **Test.** `TestARepeatedCommitIsAppliedOnce`, in `internal/cli/mirror`.

@@ -694,6 +694,11 @@ func TestGitsCommandsBetweenTwoPassesEraseNothing(t *testing.T) {
 		s.sync("conflict plan")
 		s.must(os.Rename(s.path(conflicts+"plan"), s.path("plan")))
 	}
+	intendToAdd := func(s *site) { // an agent's new shard, whose text git has never had
+		s.put("new", "# New\npay\n")
+		s.sync()
+		s.run("add -N new")
+	}
 	edit := func(s *site) { s.write("plan", strings.Replace(s.file("plan"), "hall", "room", 1)) }
 	for name, history := range map[string]func(*site){
 		"a restore and a rename":       func(s *site) { s.run("restore plan;mv plan moved;commit -am rename") },
@@ -702,17 +707,20 @@ func TestGitsCommandsBetweenTwoPassesEraseNothing(t *testing.T) {
 		"checkout-index and an edit":   func(s *site) { s.run("checkout-index -af"); edit(s) },
 		"the same after a conflict":    func(s *site) { keepTheShard(s, paid+"later\n"); s.run("checkout-index -af"); edit(s) },
 		"a deletion was kept":          func(s *site) { keepTheShard(s, none); s.run("checkout-index -af") },
+		"an intent to add is unstaged": func(s *site) { intendToAdd(s); s.run("restore --staged --worktree new") },
+		"a part of it is staged":       func(s *site) { intendToAdd(s); s.stage("new", "# New\n"); s.run("restore new") },
+		"that part is committed":       func(s *site) { intendToAdd(s); s.stage("new", "# New\n"); s.run("commit -m part;restore new") },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newRepo(t)
 			s.put("plan", paid)
 			s.sync()
 			history(s)
-			before := s.shard("plan")
+			before := [2]string{s.shard("plan"), s.shard("new")}
 			_, err := s.try(t.Context(), s.alice)
 			s.must(err)
-			after := s.shard("plan")
-			knownbug.Open(t, "sync-takes-git-for-an-edit", after == before, "the shard had %q, and has %q", before, after)
+			after := [2]string{s.shard("plan"), s.shard("new")}
+			knownbug.Open(t, "sync-takes-git-for-an-edit", after == before, "the shards had %q, and have %q", before, after)
 		})
 	}
 }

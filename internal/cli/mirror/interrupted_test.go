@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
+	"os"
 	"runtime"
 	"strings"
 	"sync/atomic"
@@ -13,6 +15,7 @@ import (
 
 	"readgate"
 	"readgate/internal/cli/mirror"
+	"readgate/internal/server/access"
 	"readgate/internal/server/api"
 	"readgate/internal/server/operator"
 	"readgate/internal/verify/knownbug"
@@ -207,4 +210,38 @@ func TestAnUndoAfterAKillIsNotDropped(t *testing.T) {
 	_, err = s.try(t.Context(), s.alice)
 	s.must(err)
 	knownbug.Open(t, "sync-undo-after-kill-dropped", s.file("board") == board, "the removed task is back in the file")
+}
+
+func TestABusierDirectoryKeepsNoChangeOut(t *testing.T) {
+	for _, holder := range []string{"alice", "bob"} {
+		t.Run(holder, func(t *testing.T) {
+			s := newSite(t)
+			s.save("plan", plan)
+			s.sync()
+			busy := s.another()
+			busy.alice = s.issue(access.Grant{Holder: holder, Write: []string{"docs/"}})
+			busy.sync()
+			s.save("plan", retitle(plan))
+			troubles, err := s.try(t.Context(), s.through(func(_ http.ResponseWriter, r *http.Request) bool {
+				if r.URL.Path == operator.SyncCommitPath { // the other directory wins every race
+					now := busy.file("plan")
+					if err := os.WriteFile(busy.path("plan"), fmt.Appendln([]byte(now), "note", len(now)), 0o666); err != nil {
+						s.Error(err)
+					}
+					if troubles, err := busy.try(t.Context(), busy.alice); err != nil || len(troubles) > 0 {
+						s.Errorf("the busy directory got %q and %v", troubles, err)
+					}
+				}
+				return false
+			}))
+			s.must(err)
+			if holder == "alice" {
+				knownbug.Open(t, "sync-same-token-starves", len(troubles) == 0, "got the troubles %q", troubles)
+				s.sync() // the other has paused
+			} else if len(troubles) > 0 {
+				t.Errorf("got the troubles %q", troubles)
+			}
+			s.both("plan", retitle(busy.file("plan")))
+		})
+	}
 }
