@@ -12,4 +12,6 @@ Status: fixed.
 
 **Test.** `TestATagCountsOnlyAsAWholeWord`.
 
-**What is left.** Under a mark without letters, each new word of four hex digits has one chance in 65,536, for each open entry that the PUT removes, to be taken for a tag. A respelled mark whose tag touches its word is not found.
+**That was not enough.** A second independent test had the same refusal for UUIDs, whose groups are words of four digits, on 6 of 10 boards of 100 entries. A mark without letters can only be respelled by an escape, so an entry must now have one to be looked at.
+
+**What is left.** In an entry that has the mark's word, or that escape, each new word of four hex digits has one chance in 65,536, for each open entry that the PUT removes, to be taken for a tag. A respelled mark whose tag touches its word, as in `offered1a05`, is stored.

@@ -2,6 +2,7 @@ package merge
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"maps"
 	"regexp"
@@ -21,7 +22,7 @@ type Deal struct {
 	// offered matches what looks like a mark, however it is spaced, and captures what stands for its tag. Every match has longest in it.
 	offered *regexp.Regexp
 	longest []byte
-	// word is its first run of plain letters, if any, in lower case.
+	// word is its first run of plain letters, in lower case. A mark without any can only be respelled by an escape, so it has the start of one.
 	word []byte
 }
 
@@ -33,7 +34,7 @@ var letters = regexp.MustCompile(`[A-Za-z]+`)
 func newDeal(spelled string) *Deal {
 	d := &Deal{}
 	d.open, d.before, d.after, _ = cluster.CutDeal(spelled)
-	d.word = bytes.ToLower(letters.Find([]byte(d.before + " " + d.after)))
+	d.word = []byte(cmp.Or(strings.ToLower(letters.FindString(d.before+" "+d.after)), `\u`))
 	pattern := func(text string) string {
 		tokens := token.FindAllString(text, -1)
 		for i, word := range tokens {
@@ -316,7 +317,7 @@ func (t *Text) hasStrayTag(base *Text) bool {
 func (d *Deal) hasWord(text []byte) bool { return bytes.Contains(bytes.ToLower(text), d.word) }
 
 // plainWord also matches an escape, which may be right before a word.
-var plainWord = regexp.MustCompile(`\\u[0-9A-Fa-f]{4}|[0-9A-Za-z]+`)
+var plainWord = regexp.MustCompile(`\\u[0-9A-Fa-f]{4}|\\U[0-9A-Fa-f]{8}|[0-9A-Za-z]+`)
 
 // tagWords returns the words of a text that have the form of a tag. Part of a hash is none.
 func tagWords(text []byte) map[string]bool {

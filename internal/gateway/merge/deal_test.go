@@ -61,10 +61,12 @@ func TestATagCountsOnlyAsAWholeWord(t *testing.T) {
 		tag := tagOf(d.Parse([]byte("- [ ] a\n")).Open()[0])
 		base := d.Parse([]byte("- [ ] a\n- [x] b 9f" + tag + "c01\n"))
 		for sent, isMark := range map[string]bool{
-			"- [ ] review 0" + tag + "\n":     false,
-			"- [ ] review " + tag + "77e\n":   false,
-			"- [Review " + tag + "] a\n":      true,
-			`- review \u23f3` + tag + "] a\n": true,
+			"- [ ] review 0" + tag + "\n":         false,
+			"- [ ] review " + tag + "77e\n":       false,
+			"- [Review " + tag + "] a\n":          deal == "[ ]=>[review *]",
+			"- [ ] job 0a-" + tag + "-4e\n":       false,
+			`- review \U0001f512` + tag + "] a\n": true,
+			`- review \u23f3` + tag + "] a\n":     true,
 		} {
 			for _, from := range []*Text{base, d.Parse([]byte("- [ ] a\n"))} {
 				if _, err := d.Parse([]byte(sent)).Unmarked(from); (err != nil) != isMark {

@@ -32,6 +32,13 @@ var runtimeEdits = []edit{
 	{"runtime", "j := cheaprandn(uint32(norder + 1))\n", "j := randn(uint32(norder + 1))\n"},
 	{"runtime", "t.rand = cheaprand()\n", "t.rand = uint32(simRand())\n"},
 
+	// A context's children are keyed by their addresses, which can differ between runs. So they are cancelled oldest first.
+	after("context", "\t\"internal/reflectlite\"\n", "\"maps\"\n\"slices\"\n"),
+	{"context", "\tchildren map[canceler]struct{} //", "adopted int\nchildren map[canceler]int //"},
+	{"context", "make(map[canceler]struct{})", "make(map[canceler]int)"},
+	{"context", "p.children[child] = struct{}{}", "p.adopted++; p.children[child] = p.adopted"},
+	{"context", "for child := range c.children {", "for _, child := range slices.SortedFunc(maps.Keys(c.children), func(a, b canceler) int { return c.children[a] - c.children[b] }) {"},
+
 	// Real time decides nothing: no goroutine is preempted, not even in a system call,
 	// one that yields goes to the back of its own queue, and mutexes measure starvation by the bubble's clock.
 	after("runtime", "func Gosched() {\n", "if getg().bubble != nil { goyield(); return }\n"),
