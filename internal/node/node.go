@@ -100,7 +100,6 @@ func Start(cfg Config) (*Node, error) {
 	if guarded, ok := cfg.Network.(transport.Guarded); ok {
 		guarded.SetGuard(n.peer)
 	}
-	recallSightings(n)
 	n.endpoint.Start()
 	n.peer.Start()
 	n.store.Start()
@@ -113,7 +112,6 @@ func Start(cfg Config) (*Node, error) {
 	n.watchers.Go(func() { n.speaker.followMap(ctx) })
 	n.watchers.Go(func() { n.keepWatch(ctx) })
 	n.watchers.Go(func() { n.room.KeepReserve(ctx) })
-	n.watchers.Go(func() { keepSightings(ctx, n) })
 	n.tendTrash(ctx)
 	n.watchers.Go(func() { n.wiper.run(ctx, n) })
 	n.watchers.Go(func() { n.migrateObserved(ctx) })

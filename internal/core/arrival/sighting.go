@@ -140,7 +140,6 @@ func (t *Table) Share(tag Tag, kind SightingKind, serial uint64) {
 		if s := &all[i]; s.Sighting.Serial == serial && s.Sighting.Stage == Pending {
 			s.shared = true
 			addSighting(t, s)
-			t.kept.add(s.Doubt)
 		}
 	}
 }
@@ -201,9 +200,6 @@ func (t *Table) enterSighting(s sighted) {
 	})
 	if kind.until.Store(max(kind.until.Load(), int64(s.until))); kind.dropped.until > max(0, now) {
 		t.Flagger.list(Tag{})
-	}
-	if isNews {
-		t.kept.add(s.Doubt)
 	}
 	if isNews && s.Dated && isToShare {
 		addNews(t, &t.news.Notices, s.Doubt)

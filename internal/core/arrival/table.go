@@ -54,7 +54,6 @@ type Table struct {
 
 	ofSessions, ofSenders hearsay
 	sightings             [sightingKinds]sightings
-	kept                  kept
 	forgetting            forgetting
 	news                  News
 	newsCame              chan struct{}
@@ -80,7 +79,7 @@ func NewTable(epoch time.Time) *Table {
 		epoch: epoch, hidden: map[uint64][]*Hidden{}, busy: map[uint64][]*Busy{},
 		keysOf: map[readgate.ID]map[readgate.ID]struct{}{}, newsCame: make(chan struct{}, 1),
 	}
-	t.Flagger.table, t.kept.changed = t, make(chan struct{}, 1)
+	t.Flagger.table = t
 	return t
 }
 

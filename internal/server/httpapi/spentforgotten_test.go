@@ -62,31 +62,3 @@ func TestTheRestOfAStreamIsRejectedThoughEveryNodeHasRestarted(t *testing.T) {
 		})
 	}
 }
-
-func TestARestThatCreatesItsShardIsRefusedThoughEveryNodeHasRestarted(t *testing.T) {
-	for name, rest := range map[string]string{"chunked": streamOf("second half") + lastChunk, "short": bufferOf("second half")} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				c, dial := dialThree(t)
-				restartAll := func() {
-					time.Sleep(time.Second)
-					for node := range c.Nodes {
-						c.Kill(node)
-					}
-					for node := range c.Nodes {
-						c.Restart(node)
-					}
-					c.AwaitReady()
-					for node := range dial {
-						dial[node] = servePipes(t, httpapi.Config{Gateway: c.Nodes[node].Gateway()})
-					}
-				}
-				defer start(t, dial[0], streamOf("first half, ")).Close()
-				restartAll()
-				answerOn(t, start(t, dial[1], rest)).want(400, api.BadRequest)
-				restartAll()
-				answerOn(t, start(t, dial[2], bufferOf("a new text"))).ok()
-			})
-		})
-	}
-}
