@@ -71,7 +71,7 @@ Two cases are not alike, and are open. [The attempts](../forgetting.md#what-lost
 - A rest of at most 64 KiB with a `Content-Length` can overtake the news from a node that takes over 50 ms to answer. To wait 500 ms, as a stream does, would have a node that hangs hold every PUT past the promised 250 ms.
 - After every node that knew of the upload has restarted, a rest passes unless it needs a fetch to permit it, and is chunked or large.
 
-**A file of sightings** was built for the second case, and is not in the product. Each node saved the last 4,096 words that it had given or heard, at most four times a second, and took them as hearsay at its start.
+**A file of sightings** was built for the second case (`ed91c920`), and is not in the product. Each node saved the last 4,096 words that it had given or heard, at most four times a second, and took them as hearsay at its start.
 After a kill of three nodes, a chunked and a short rest that would have created their shard got 400, and a new text passed after a second such kill. Six seeds passed, and the checker needed no excuse.
 But any client could then have every node write and sync a file. By the code, that spends a full disk's reserve and then stalls the node. It needs a write that can be put off, a last save at a clean stop, and a timing beside the log. That is the fix left to try.
 To let the session's own write permit no stream would close only one of the three kinds, and still needs that excuse.
