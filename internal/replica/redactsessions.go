@@ -85,7 +85,11 @@ func (r redactor) scanSaved(spans ...pebbledb.Span) error {
 		return route.ErrNotHere
 	}
 	defer r.readers.Done()
-	return pebbledb.ScanTogether(r.store.db, spans...)
+	err := pebbledb.ScanTogether(r.store.db, spans...)
+	if errors.Is(err, pebbledb.ErrDamaged) {
+		r.store.Env.Fatal(err)
+	}
+	return err
 }
 
 // quoted returns the purged shards of which a state has a quote. isDue may be nil.

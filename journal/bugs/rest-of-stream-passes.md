@@ -98,3 +98,7 @@ The simulation allowed that only if the chunked one had been sent first. But a r
 | at load 3: accepts a second | 12,569 to 14,142 | 12,226 to 13,845 |
 
 No cluster of many servers has run it.
+
+Against release 9, in three more such runs of `183c581c`: at load 1 the median commit took 11.5 to 12.4 ms against 5.2 to 7.1, and an accept 996 to 1,095 µs against 858 to 1,024. At load 3 they made 13,169 to 13,810 accepts a second against 12,375 to 14,736.
+
+**Another spelling.** An upload's tag hashes its path as it is spelt. In seed 4301371 a whole retry at `a%2Fshard1` left the doubt about `a/shard1`, and the next PUT got 400. By the code, a rest that is sent under another spelling passes. No library is known to do that.
