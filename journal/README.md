@@ -174,7 +174,7 @@ Start with [one-log](one-log.md), [validation](validation.md) and [old-disks](ol
 | | [strictness](strictness.md) | Are the tests that were changed with the fixes as strict as they were? |
 | | [looser-tests](looser-tests.md) | Which tests that were loosened before release 10 are strict again, and what do the others rest on? |
 | | [contradictions](contradictions.md) | Where did the documents contradict each other, and which was right? |
-| | [simulation](simulation.md), [seeds-of-release-10](seeds-of-release-10.md), [simulated-connections](simulated-connections.md), [races](races.md), [register-on-processes](register-on-processes.md), [register-fixes-retested](register-fixes-retested.md), [clients-at-the-limits](clients-at-the-limits.md), [proxies-tokens-and-stopz](proxies-tokens-and-stopz.md), [full-disks-retested](full-disks-retested.md), [bounds-retested](bounds-retested.md), [leaders-and-changed-tests](leaders-and-changed-tests.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
+| | [simulation](simulation.md), [seeds-of-release-10](seeds-of-release-10.md), [seed-4300185](seed-4300185.md), [check-of-release-10](check-of-release-10.md), [simulated-connections](simulated-connections.md), [races](races.md), [register-on-processes](register-on-processes.md), [register-fixes-retested](register-fixes-retested.md), [clients-at-the-limits](clients-at-the-limits.md), [proxies-tokens-and-stopz](proxies-tokens-and-stopz.md), [full-disks-retested](full-disks-retested.md), [bounds-retested](bounds-retested.md), [leaders-and-changed-tests](leaders-and-changed-tests.md), [faults](faults.md), [promises](promises.md), [soak](soak.md) | What did simulated faults, real ones and long runs find? |
 
 ## Words that have changed
 

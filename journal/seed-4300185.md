@@ -1,6 +1,6 @@
 # seed-4300185
 
-Status: not mended, so the seed still fails. The simulation's stalls never end, and a threshold that it lowers multiplies them. It has not been shown on real processes.
+It is not mended, so the seed still fails. The simulation's stalls never end, and a threshold that it lowers multiplies them. It has not been shown on real processes.
 
 **Found by** the simulation, on `183c581c`, with `-audit-skips`.
 
