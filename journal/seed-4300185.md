@@ -35,6 +35,6 @@ To end the stalls sooner, or to spare this lock, would weaken the test.
 **Release 9** (`4921c91d`) has no register, and its index takes no lock for each flag. This build reports to the register only at version 10. Both are from the code.
 
 **The seed does not repeat exactly.** The four unchanged runs agreed until about second 121, and then differed. The cause was not found.
-The limit on memory has [done that before](simulation-collects-without-end.md).
+The limit on memory has [done that before](bugs/simulation-collects-without-end.md).
 
 **Test.** None.

@@ -22,7 +22,7 @@ The plants `late-mark-passes`, `mark-passes-unparsed-input` and `heard-copy-has-
 
 ## The answer
 
-**No: 18 of 5,000 failed,** from 4300001 on `183c581c`, in 33 minutes. None reports a wrong accept, a lost commit or a flag of the audit, though the three that never came to their end were not checked.
+**No: 18 of 5,000 failed,** from 4300001 on `183c581c`, in 33 minutes. None reports a wrong accept, a lost commit or a flag of the audit, though the five that never came to their end were not checked.
 
 | seeds | what failed | cause | state |
 |---|---|---|---|
