@@ -20,6 +20,9 @@ The second run counted these known stale accepts, which it provokes: 23 of kb7, 
 With the real releases, before the last fixes: four clusters went up from `4921c91d`, back, up and through `finalize`, and one took 41 faults with its builds mixed. Twelve directories and six backups of formats 4 to 9 opened whole.
 That test found [one bug](bugs/empty-new-node-finalizes-version-8.md).
 
+On the last change of the product, `roll3` went up from the real `4921c91d`, back, up and through `finalize`, with 351,977 requests. **It failed on four needless rejections**, of two long sessions, before `finalize`.
+They have the form of [reserve-rejects-child](bugs/reserve-rejects-child.md), whose fix waits for that, and were not traced. Nothing else was flagged.
+
 ## The package
 
 The Debian package of `183c581c`, for x86-64 only, was unpacked outside the checkout, and ran the README's example. It was not run under systemd.
